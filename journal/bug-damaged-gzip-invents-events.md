@@ -1,4 +1,6 @@
-# A damaged gzip input gave events that were never written (partly open)
+# A damaged gzip input gave events that were never written
+
+**Status:** Fixed by [the checked merge](checked-merge.md): a member counts whole or not at all.
 
 **Found by:** the model tester of the clients.
 
@@ -13,7 +15,7 @@ its truncation, or else at its start.
 **Cost:** CSV files and captures are decompressed twice, as stamp files were. A piped gzip input is stored whole in `TMPDIR` before the
 output starts. A flipped bit costs its whole member, which is usually the whole file.
 
-**Open:** A member whose checksum is never reached can have a changed byte before its truncation or its zeros. A changed byte in the
+**Open in 0.5.0:** A member whose checksum is never reached can have a changed byte before its truncation or its zeros. A changed byte in the
 last deflate block can also look like a truncation. Only dropping all events of every truncated member would exclude that.
 
 **Undone:** Decoding only members with a valid checksum fixed this bug and `bug-gzip-run-taken-for-hole.md`. But a file that was only

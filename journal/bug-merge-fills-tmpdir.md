@@ -1,5 +1,7 @@
 # One late pipe made the merge fill `TMPDIR`
 
+**Status:** Closed by [the checked merge](checked-merge.md): pipes need their size in `TMPDIR`, and the merge fails before any output without it.
+
 **Found by:** the model tester who checked the fixes of the merge.
 
 **Symptom:** With one of three pipes 12 s late and 96 MB in `TMPDIR`, the merge had no space to reorder events, and exited with 1.
@@ -13,7 +15,7 @@ Otherwise a shared producer may be blocked, and the limit ends.
 
 **Cost:** A shared producer that needs more space is delayed once, by 30 s.
 
-**Open:** A shared producer behind a filter, such as `gzip`, looks separate. If it needs over half of the free space, the merge waits
+**Open in 0.5.0:** A shared producer behind a filter, such as `gzip`, looks separate. If it needs over half of the free space, the merge waits
 without end, as 0.4.0 did for any shared producer, and warns unless `--json` is given. An idle producer that `/proc` does not show,
 such as another user's or one that has yet to open its FIFO, can still fill `TMPDIR` and end the merge with exit code 1.
 

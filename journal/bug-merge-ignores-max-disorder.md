@@ -1,5 +1,7 @@
 # `merge` asked for `--max-disorder` and ignored it
 
+**Status:** Fixed by [the checked merge](checked-merge.md), which stores pipes first.
+
 **Found by:** the model tester of the clients.
 
 **Symptom:** For a copy that began while its stamp file was open, the second run gave the same error.
@@ -13,6 +15,6 @@ the model tester of the library's fixes found. The end record's checksum cannot 
 
 **Cost:** With the option, such a file is read, or decompressed, again.
 
-**Open:** A pipe cannot be read twice, so its header applies. Such a copy then gives exit code 2, with every event. Merge it as a file.
+**Open in 0.5.0:** A pipe cannot be read twice, so its header applies. Such a copy then gives exit code 2, with every event. Merge it as a file.
 
 **Test:** `test_merge_disorder.py`, with an expected failure for the pipe.

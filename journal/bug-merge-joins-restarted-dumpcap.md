@@ -1,5 +1,7 @@
 # A restarted `dumpcap` hid a missing file
 
+**Status:** The fix was removed by [the checked merge](checked-merge.md), which checks only consecutive numbers.
+
 **Found by:** the model tester of the clients.
 
 **Symptom:** With two runs in one directory, a missing middle file was not reported, and complete inputs gave "may have

@@ -1,5 +1,7 @@
 # The merge did not report the missing last file of a copied series
 
+**Status:** Fixed by stamp format 3, whose series end with a last record. It is a limit that a copy cannot show the restart of a closed writer.
+
 **Found by:** the model tester of the clients (L-1).
 
 **Symptom:** 200 of 300 events were merged, with exit code 0 and no warning. A later file beside the inputs was also

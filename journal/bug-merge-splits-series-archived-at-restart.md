@@ -1,4 +1,6 @@
-# A series that is archived at a restart has two sources (partly open)
+# A series that is archived at a restart has two sources
+
+**Status:** Fixed by stamp format 3, whose header names the series. It is a limit of older files.
 
 **Found by:** the model tester who checked the fixes of the merge.
 
@@ -13,7 +15,7 @@ second attribute. That one names the directory's device and inode, so a copy of 
 
 **Cost:** Two attributes for each path, so about half as many paths fit before the writer needs `.NAME.next` files.
 
-**Open:** The halves stay separate after a reboot, without extended attributes, and in files of earlier releases. Ignoring the boot
+**Open in 0.5.0:** The halves stay separate after a reboot, without extended attributes, and in files of earlier releases. Ignoring the boot
 would join cloned hosts, and a guess from the host, name and number [joined different writers](bug-merge-joins-another-writer.md).
 
 **Test:** `test_series_archived_at_a_restart_has_one_source`, whose case with a reboot is the expected failure, and

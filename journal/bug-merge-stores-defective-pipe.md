@@ -1,4 +1,6 @@
-# The merge stores a pipe past a defective record (partly open)
+# The merge stores a pipe past a defective record
+
+**Status:** Closed by [the checked merge](checked-merge.md): every pipe is stored whole.
 
 **Found by:** the model tester who checked the fixes of the merge.
 
@@ -13,7 +15,7 @@ uncompressed stamp file also ends where a record of zeros is stored.
 
 **Cost:** One search of the stored bytes.
 
-**Open:** Any other defect shows only when the reader reaches it. Until then the pipe takes as much space as an intact one. Finding it
+**Open in 0.5.0:** Any other defect shows only when the reader reaches it. Until then the pipe takes as much space as an intact one. Finding it
 sooner would need a second decoder for each format.
 
 **Test:** `test_does_not_store_a_pipe_after_its_reader_found_a_defect` and `test_does_not_store_a_pipe_past_a_defective_record` in

@@ -1,5 +1,7 @@
 # The merge missed refused events in a file that was finished while it ran
 
+**Status:** Since [the checked merge](checked-merge.md), a file is read up to its size at the start, so one that is finished meanwhile is reported as unfinished.
+
 **Found by:** the model tester of the clients.
 
 **Symptom:** Exit code 0 and no warning. A moment later, the same command reported 15,000 refused events and a later

@@ -1,5 +1,7 @@
 # A zeroed block in a CSV file dropped rows silently
 
+**Status:** Fixed by [the checked merge](checked-merge.md): a run that can hide a row is an error, and no longer a warning.
+
 **Found by:** the model tester of the clients.
 
 **Symptom:** For 20 of 40 block positions, `merge` joined two rows, omitted those between, and exited with 0.

@@ -11,8 +11,7 @@ from programs import build_command
 from targets import format_target
 
 START_TIME_NS = 1_800_000_000_000_000_000
-MEAN_GAP_NS = 500
-RECORD_SIZE = 24
+RECORD_SIZE = 40
 SLICE_DURATION_NS = 10_000_000
 ROUND_COUNT = 3
 TARGET_SLICE_SECONDS = 1
@@ -52,8 +51,10 @@ def main() -> None:
     parser.add_argument("--machine-count", type=int, default=1)
     arguments = parser.parse_args()
     paths = sorted(arguments.directory.glob("*.bin"))
-    mean_size = sum(path.stat().st_size for path in paths) // len(paths)
-    duration_ns = mean_size // RECORD_SIZE * MEAN_GAP_NS
+    # Each file spans the whole duration.
+    command = build_command("curlewctl", "merge", "--format=npy", "--no-header", paths[0])
+    last_record = subprocess.check_output(command, stderr=subprocess.DEVNULL)[-RECORD_SIZE:]
+    duration_ns = int.from_bytes(last_record[:8], "little") - START_TIME_NS
 
     if arguments.machine_count == 1:
         from_ns = START_TIME_NS + (duration_ns - SLICE_DURATION_NS) // 2

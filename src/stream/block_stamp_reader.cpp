@@ -140,7 +140,7 @@ class BlockStampReader final : public StampReader {
 
   Result<bool> read_events(EventBatch& batch, std::size_t byte_count) override {
     while (batch.get_byte_count() < byte_count) {
-      const Result<bool> has_more =
+      Result<bool> has_more =
           cursor_.has_unread_events()
               ? append_events(batch,
                               (byte_count - batch.get_byte_count() - 1) / sizeof(StampedEvent) + 1)

@@ -152,7 +152,7 @@ class CsvStampReader final : public StampReader {
   Result<bool> read_rows(EventBatch& batch, std::size_t byte_count) {
     while (batch.get_byte_count() < byte_count) {
       const std::uint64_t previous_line_number = rows_->get_line_number();
-      const Result<bool> has_row = rows_->read_row();
+      Result<bool> has_row = rows_->read_row();
       if (has_row == false || (!has_row && rows_->get_line_number() == previous_line_number)) {
         return has_row;
       }

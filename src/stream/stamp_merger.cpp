@@ -43,7 +43,7 @@ std::size_t choose_buffer_byte_count(std::span<const MergeSource> sources,
 }
 
 Result<> seek_slices(std::span<MergeSource> sources, const MergeOptions& options) {
-  std::uint64_t max_bound_ns = options.max_bound.value_or(Duration{kMaxBoundNs}).count();
+  std::uint64_t max_bound_ns = options.max_bound.value_or(Duration{}).count();
   for (const MergeSource& source : sources) {
     // An input that declares no limits is allowed the widest bound that a stamp file can have.
     const StampReader& reader = source.get_reader();

@@ -92,7 +92,7 @@ Result<> check_output(const MergeArguments& arguments) {
   const bool is_stream = output_path.empty() || is_fifo(output_path, ignored_error);
   if (!arguments.format && !is_stream) {
     constexpr auto kExtensions = std::to_array<std::string_view>({".csv", ".npy", ".pcapng"});
-    if (const Result<> check = check_output_extension("merge", output_path, kExtensions); !check) {
+    if (Result<> check = check_output_extension("merge", output_path, kExtensions); !check) {
       // In `-o *.pcap`, the name is an input that the shell put there.
       CURLEW_RETURN_IF_ERROR(check_replaceable(output_path, OutputKind::kMerge));
       return check;
