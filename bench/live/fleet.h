@@ -69,6 +69,9 @@ class Fleet {
   [[nodiscard]] const std::filesystem::path& get_directory() const {
     return disk_directory_.get_path();
   }
+  [[nodiscard]] const std::filesystem::path& get_memory_directory() const {
+    return memory_directory_.get_path();
+  }
 
  private:
   Fleet(RunPlan plan, std::unique_ptr<RunRecorder> recorder, ScratchDirectory disk_directory,

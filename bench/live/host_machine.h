@@ -6,45 +6,10 @@
 #include <optional>
 #include <vector>
 
-#include "bench/live/boot_counter.h"
-#include "client/recorded_time.h"
-#include "curlew/clock.h"
+#include "bench/live/checked_clock.h"
+#include "bench/live/event_recorder.h"
 
 namespace curlew {
-
-struct TimedReading {
-  Reading reading;
-  /// The true time at which the reading's counter value was read.
-  sim::ScenarioTime time{};
-  /// Set only if `reading` has no time.
-  RecordedTime recorded;
-};
-
-/// An application's Clock on one boot of a host, with the ground truth. Thread-safe.
-class CheckedClock {
- public:
-  CheckedClock(const std::filesystem::path& runtime_directory, const BootCounter& counter,
-               const RunClock& run_clock)
-      : clock_(runtime_directory), counter_(counter), run_clock_(run_clock) {}
-
-  /// The true time comes from the reading's own counter value, so it is exact even if the caller is
-  /// preempted. Returns std::nullopt while the counter is frozen.
-  [[nodiscard]] std::optional<TimedReading> read_clock() const {
-    std::optional<CounterPiece> piece;
-    return read_clock(piece);
-  }
-
-  /// Faster for a burst of reads that share `cached_piece`, which starts empty.
-  [[nodiscard]] std::optional<TimedReading> read_clock(
-      std::optional<CounterPiece>& cached_piece) const;
-
-  [[nodiscard]] const BootCounter& get_counter() const { return counter_; }
-
- private:
-  Clock clock_;
-  const BootCounter& counter_;
-  RunClock run_clock_;
-};
 
 /// The part of a live host that other threads use. Thread-safe.
 class HostMachine {
@@ -56,6 +21,9 @@ class HostMachine {
 
   /// Returns the counter of the boot that includes `time`.
   [[nodiscard]] const BootCounter& get_counter(sim::ScenarioTime time) const;
+
+  /// Adds `recorder` to the applications. Call it before they first start, from any one thread.
+  void set_recorder(std::shared_ptr<EventRecorder> recorder) { recorder_ = std::move(recorder); }
 
   /// Lets applications run, on the boot that includes `time`.
   void start_applications(const std::filesystem::path& runtime_directory, sim::ScenarioTime time,
@@ -70,6 +38,7 @@ class HostMachine {
 
  private:
   std::vector<BootCounter> counters_;
+  std::shared_ptr<EventRecorder> recorder_;
   mutable std::mutex mutex_;
   std::shared_ptr<const CheckedClock> clock_;
 };

@@ -107,13 +107,13 @@ Result<std::unique_ptr<RunRecorder>> run_fleet(const RunPlan& plan, const ShardL
                                                const RecorderOptions& recorder_options,
                                                HandOver hand_over) {
   const HostMachines& machines = hand_over.machines;
-  SampledStamps stamps;
   const RunSupervisor supervisor;
   CURLEW_ASSIGN_OR_RETURN(const auto fleet, Fleet::create_fleet(plan, recorder_options));
   RunContext& context = fleet->get_context();
   CURLEW_RETURN_IF_ERROR(fleet->start_network(layout, [&](std::size_t index) {
     return make_tunnel_interface(plan, machines, std::move(hand_over.server_sockets[index]));
   }));
+  const EventRecorders recorders = add_event_recorders(machines, fleet->get_memory_directory());
   fleet->start_hosts([&](std::size_t host_index, HostEnvironment environment) {
     const std::size_t offset = host_index - plan.hosts.first;
     return make_live_host(context, host_index, std::move(environment), *machines[offset],
@@ -122,12 +122,10 @@ Result<std::unique_ptr<RunRecorder>> run_fleet(const RunPlan& plan, const ShardL
   for (std::unique_ptr<ScheduledTask>& task : make_stamping_tasks(context, machines)) {
     fleet->start_task(std::move(task));
   }
-  fleet->start_task(make_stamp_sampler(plan, machines, stamps));
+  fleet->start_task(make_event_sampler(plan, recorders));
 
   CURLEW_RETURN_IF_ERROR(supervisor.supervise_run({&fleet, 1}));
-  if (const Result<> result =
-          check_merged_stamps(context, stamps, fleet->get_directory() / "stamps");
-      !result) {
+  if (const Result<> result = check_merged_events(context, recorders); !result) {
     context.record_failure(result.error());
   }
   return fleet->release_recorder();

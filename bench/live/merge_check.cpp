@@ -3,9 +3,7 @@
 #include <algorithm>
 
 #include "bench/live/merge_order.h"
-#include "bench/process/scratch_directory.h"
 #include "bench/sim/random.h"
-#include "curlew/stamp_writer.h"
 #include "stream/stamp_merger.h"
 
 namespace curlew {
@@ -20,33 +18,31 @@ constexpr int kRoundCount = 32;
 constexpr Duration kRoundTimeUnit = 2us;
 constexpr std::size_t kBurstHostCount = 32;
 
+/// Each stamp writer has its own threads, so a large shard records on a sample of its hosts.
+constexpr std::size_t kMaxRecorderCount = 48;
+
 constexpr int kMaxBurstCount = 2'000;
 constexpr Duration kMinBurstInterval = 100ms;
 
-class StampSampler final : public ScheduledTask {
+class EventSampler final : public ScheduledTask {
  public:
-  StampSampler(const RunPlan& plan, const HostMachines& machines, SampledStamps& stamps)
+  EventSampler(const RunPlan& plan, EventRecorders recorders)
       : plan_(plan),
-        machines_(machines),
-        stamps_(stamps),
+        recorders_(std::move(recorders)),
         random_(plan.scenario.seed, sim::RandomStream::kProbe, plan.hosts.first, 1),
-        next_time_(plan.scenario.warmup) {
-    stamps_.resize(machines.size());
-  }
+        next_time_(plan.scenario.warmup) {}
 
   [[nodiscard]] sim::ScenarioTime get_next_time() const override { return next_time_; }
 
   Result<> run_step() override {
-    std::vector<std::size_t> host_offsets(kBurstHostCount);
-    std::ranges::generate(host_offsets, [&] { return random_.draw_index(machines_.size()); });
+    std::vector<std::size_t> recorder_indexes(kBurstHostCount);
+    std::ranges::generate(recorder_indexes, [&] { return random_.draw_index(recorders_.size()); });
     const sim::ScenarioTime start_time = plan_.clock.read_time();
     for (int round = 0; round < kRoundCount; ++round) {
       while (plan_.clock.read_time() < start_time + kRoundTimeUnit * round * round) {
       }
-      for (const std::size_t offset : host_offsets) {
-        if (const std::optional<TimedReading> answer = machines_[offset]->read_clock()) {
-          stamps_[offset].push_back({answer->reading.get_stamp(), answer->time});
-        }
+      for (const std::size_t index : recorder_indexes) {
+        recorders_[index]->record_event();
       }
     }
     next_time_ += std::max(kMinBurstInterval,
@@ -56,38 +52,40 @@ class StampSampler final : public ScheduledTask {
 
  private:
   const RunPlan& plan_;
-  const HostMachines& machines_;
-  SampledStamps& stamps_;
+  EventRecorders recorders_;
   sim::Random random_;
   sim::ScenarioTime next_time_;
 };
 
-Result<> write_stamp_file(const std::string& path, const std::vector<SampledStamp>& samples) {
-  StampWriter writer;
-  std::error_code error = writer.create_file(path);
-  if (!error) {
-    for (const SampledStamp& sample : samples) {
-      writer.append_stamp(sample.stamp, sample.true_time.count());
-    }
-    error = writer.close_file();
-  }
-  return error ? make_failure("cannot write {}: {}", path, error.message()) : Result<>{};
-}
-
 }  // namespace
 
-std::unique_ptr<ScheduledTask> make_stamp_sampler(const RunPlan& plan, const HostMachines& machines,
-                                                  SampledStamps& stamps) {
-  return std::make_unique<StampSampler>(plan, machines, stamps);
+EventRecorders add_event_recorders(const HostMachines& machines,
+                                   const std::filesystem::path& directory) {
+  EventRecorders recorders(std::min(machines.size(), kMaxRecorderCount));
+  for (std::size_t index = 0; index < recorders.size(); ++index) {
+    const std::size_t offset = index * machines.size() / recorders.size();
+    recorders[index] =
+        std::make_shared<EventRecorder>(directory / fmt::format("events-{}", offset));
+    machines[offset]->set_recorder(recorders[index]);
+  }
+  return recorders;
 }
 
-Result<> check_merged_stamps(RunContext& context, const SampledStamps& stamps,
-                             const std::filesystem::path& directory) {
-  CURLEW_RETURN_IF_ERROR(recreate_directory(directory));
+std::unique_ptr<ScheduledTask> make_event_sampler(const RunPlan& plan,
+                                                  const EventRecorders& recorders) {
+  return std::make_unique<EventSampler>(plan, recorders);
+}
+
+Result<> check_merged_events(RunContext& context, const EventRecorders& recorders) {
   std::vector<std::string> paths;
-  for (const std::vector<SampledStamp>& samples : stamps) {
-    paths.push_back(directory / fmt::format("{}.stamps", paths.size()));
-    CURLEW_RETURN_IF_ERROR(write_stamp_file(paths.back(), samples));
+  std::uint64_t recorded_count = 0;
+  for (const std::shared_ptr<EventRecorder>& recorder : recorders) {
+    CURLEW_ASSIGN_OR_RETURN(const RecordedFiles files, recorder->finish_files());
+    std::ranges::copy(files.paths, std::back_inserter(paths));
+    recorded_count += files.event_count;
+  }
+  if (paths.empty()) {
+    return {};
   }
 
   CURLEW_ASSIGN_OR_RETURN(StampMerger merger, StampMerger::open_files(paths));
@@ -97,8 +95,7 @@ Result<> check_merged_stamps(RunContext& context, const SampledStamps& stamps,
     if (!batch) {
       break;
     }
-    std::ranges::copy_if(batch->events, std::back_inserter(events),
-                         [](const StampedEvent& event) { return event.is_synchronized; });
+    std::ranges::copy(batch->events, std::back_inserter(events));
   }
   const MergeSummary summary = merger.get_summary();
   for (const SourceSummary& source : summary.sources) {
@@ -106,11 +103,17 @@ Result<> check_merged_stamps(RunContext& context, const SampledStamps& stamps,
       return make_failure("the merge rejected a host's stamps: {}", source.defect);
     }
   }
+  if (events.size() != recorded_count) {
+    return make_failure("the hosts recorded {} events, and the merge has {}", recorded_count,
+                        events.size());
+  }
   const MergeOrder order = check_merge_order(events, Duration(summary.certain_separation_ns));
   context.update_tally([&](Tally& tally) {
     tally.record_metric("merged_stamp_count", static_cast<std::int64_t>(summary.event_count),
                         MetricMerge::kSum);
     tally.record_metric("max_merge_inversion_ns", order.max_inversion.count(), MetricMerge::kMax);
+    tally.record_metric("merged_estimate_count", order.estimate_count, MetricMerge::kSum);
+    tally.record_metric("merged_untimed_count", order.untimed_count, MetricMerge::kSum);
     tally.record_metric("misordered_certain_count", order.misordered_count, MetricMerge::kSum);
     if (order.misordered_count > 0) {
       tally.record_invalid_reason(fmt::format(

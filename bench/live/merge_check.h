@@ -2,7 +2,6 @@
 
 #include <filesystem>
 #include <memory>
-#include <optional>
 #include <vector>
 
 #include "bench/live/host_machine.h"
@@ -10,23 +9,19 @@
 
 namespace curlew {
 
-struct SampledStamp {
-  std::optional<Stamp> stamp;
-  sim::ScenarioTime true_time{};
-};
+using EventRecorders = std::vector<std::shared_ptr<EventRecorder>>;
 
-/// The stamps of each of a shard's hosts, in the order in which they were taken.
-using SampledStamps = std::vector<std::vector<SampledStamp>>;
+/// Gives a recorder to each of a sample of `machines`, with its files in `directory`.
+[[nodiscard]] EventRecorders add_event_recorders(const HostMachines& machines,
+                                                 const std::filesystem::path& directory);
 
-/// Returns a task that stamps nearly simultaneous events on random groups of hosts, at most about
-/// two million in a run. The references must outlive it.
-[[nodiscard]] std::unique_ptr<ScheduledTask> make_stamp_sampler(const RunPlan& plan,
-                                                                const HostMachines& machines,
-                                                                SampledStamps& stamps);
+/// Returns a task that records nearly simultaneous events on random groups of hosts, at most about
+/// two million in a run. `plan` must outlive it.
+[[nodiscard]] std::unique_ptr<ScheduledTask> make_event_sampler(const RunPlan& plan,
+                                                                const EventRecorders& recorders);
 
-/// Writes one stamp file for each host into a new `directory`, merges the files as `curlewctl
-/// merge` does, and records how the merged order compares with the true order.
-[[nodiscard]] Result<> check_merged_stamps(RunContext& context, const SampledStamps& stamps,
-                                           const std::filesystem::path& directory);
+/// Merges the recorders' files as `curlewctl merge` does, and records how the merged order compares
+/// with the true order.
+[[nodiscard]] Result<> check_merged_events(RunContext& context, const EventRecorders& recorders);
 
 }  // namespace curlew

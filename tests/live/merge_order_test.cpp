@@ -35,6 +35,30 @@ TEST(MergeOrderTest, DetectsACertainEventInTheWrongOrder) {
   }
 }
 
+StampedEvent make_estimated_event(std::int64_t time_ns, std::uint64_t true_ns, EstimateKind kind) {
+  StampedEvent event = make_event(time_ns, true_ns);
+  event.is_synchronized = false;
+  event.estimate_kind = kind;
+  return event;
+}
+
+TEST(MergeOrderTest, MeasuresInversionsOfEstimatesButNotOfEventsWithoutATime) {
+  const std::vector events{make_event(1000, 1000, false),
+                           make_estimated_event(1000, 1, EstimateKind::kNone),
+                           make_estimated_event(1500, 700, EstimateKind::kBackdated)};
+  const MergeOrder order = check_merge_order(events, 200ns);
+  EXPECT_EQ(order.max_inversion, 300ns);
+  EXPECT_EQ(order.misordered_count, 0);
+  EXPECT_EQ(order.estimate_count, 1);
+  EXPECT_EQ(order.untimed_count, 1);
+}
+
+TEST(MergeOrderTest, DetectsAWideIntervalInTheWrongOrder) {
+  const std::vector events{make_event(1000, 1000),
+                           make_estimated_event(1500, 700, EstimateKind::kProved)};
+  EXPECT_EQ(check_merge_order(events, 1ms).misordered_count, 1);
+}
+
 TEST(MergeOrderTest, DetectsAnUnderstatedSeparation) {
   const std::vector events{make_event(1000, 1080), make_event(1060, 1000)};
   EXPECT_EQ(check_merge_order(events, 60ns).misordered_count, 0);

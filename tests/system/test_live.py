@@ -83,6 +83,7 @@ def test_installed_bench_keeps_all_promises_through_real_faults(tmp_path: Path) 
     assert score["restarts"]["calibration_check_count"] == 3
     assert score["checked_stamp_count"] > 0
     assert score["metrics"]["merged_stamp_count"] > 0
+    assert score["recorded_within_target"] >= score["within_target"]
     assert score["metrics"]["misordered_certain_count"] == 0
     assert identities
     assert not identities & identify_processes(daemons)
