@@ -7,7 +7,7 @@ if(CMAKE_CXX_COMPILER_ID STREQUAL GNU AND CMAKE_BUILD_TYPE STREQUAL Release
   set(is_optimized "$<IN_LIST:$<TARGET_PROPERTY:NAME>,curlew-bench$<SEMICOLON>curlewd>")
   # Vector loads of pairs that were stored as scalars stall store forwarding. No result changes.
   set(tuning_options -fno-tree-slp-vectorize -fno-plt)
-  foreach(name bound daemon estimator host ntp platform point polling sim simulate udp)
+  foreach(name bound carried daemon estimator host ntp platform point polling sim simulate udp)
     target_compile_options(curlew_${name} PRIVATE -flto -ffat-lto-objects ${tuning_options})
     target_link_options(curlew_${name} INTERFACE "$<IF:${is_optimized},-flto=auto;${tuning_options},-fno-lto>")
   endforeach()

@@ -11,7 +11,7 @@
 #include "bench/score/run_description.h"
 
 // The contents of a Tally. The order in each tie_fields() is the stored format of
-// bench/docs/results.md.
+// bench/docs/store-format.md.
 namespace curlew {
 namespace accumulators {
 

@@ -4,18 +4,28 @@
 #include <utility>
 
 #include "estimator/bound/bound_estimator.h"
+#include "estimator/carried/carried_bound.h"
 #include "estimator/point/point_estimator.h"
-#include "estimator/served_bound.h"
+#include "estimator/point/served_time.h"
 
 namespace curlew {
 namespace {
 
-/// Joins the two layers. The causal bound never reads the estimate, which is clamped into it. Where
-/// it is too wide to serve, the interval that the local clock carries replaces its far end.
+/// Returns null unless `settings` ask for such a bound.
+std::unique_ptr<DetourBound> make_detour_bound(const EstimatorSettings& settings,
+                                               const point::ClockView& clock) {
+  return settings.use_route_floors ? std::make_unique<point::carried::CarriedBound>(settings, clock)
+                                   : nullptr;
+}
+
+/// Joins the layers. The proved bound never reads the estimate, which is clamped into it. A
+/// DetourBound, if there is one, reads both and selects the bound to serve.
 class FeedForwardEstimator final : public Estimator {
  public:
   FeedForwardEstimator(const EstimatorSettings& settings, const point::Parameters& parameters)
-      : settings_(settings), bound_estimator_(settings), point_estimator_(settings, parameters) {}
+      : settings_(settings), bound_estimator_(settings), point_estimator_(settings, parameters) {
+    set_detour_bound(make_detour_bound(settings, point_estimator_.get_clock_view()));
+  }
 
   void add_exchange(const Exchange& exchange) override {
     if (bound_estimator_.has_weaker_delays(exchange)) [[unlikely]] {
@@ -25,6 +35,9 @@ class FeedForwardEstimator final : public Estimator {
     bound_estimator_.add_exchange(exchange);
     point_estimator_.set_known_liar(exchange.server_index,
                                     bound_estimator_.is_self_contradictory(exchange.server_index));
+    if (detour_bound_) {
+      detour_bound_->add_exchange(exchange);
+    }
     point_estimator_.add_exchange(exchange);
   }
 
@@ -38,11 +51,11 @@ class FeedForwardEstimator final : public Estimator {
       return std::nullopt;
     }
     Estimate estimate = point_estimator_.update_estimate(*bound);
-    if (settings_.use_route_floors) {
-      estimate.bound = select_served_bound(estimate, point_estimator_.get_carried_limits(),
-                                           point_estimator_.is_declared());
+    if (detour_bound_) {
+      estimate.bound = detour_bound_->select_bound(estimate, point_estimator_.get_clock_view());
     }
-    estimate.time = select_served_time(estimate, point_estimator_.get_supported_corrections());
+    estimate.time =
+        point::select_served_time(estimate, point_estimator_.get_supported_corrections());
     is_route_compensated_ = estimate.bound.route_compensated;
     return estimate;
   }
@@ -64,6 +77,11 @@ class FeedForwardEstimator final : public Estimator {
     settings_ = settings;
     bound_estimator_.reconfigure(settings, state_indexes);
     point_estimator_.reconfigure(settings, state_indexes);
+    if (detour_bound_ && settings.use_route_floors) {
+      detour_bound_->reconfigure(settings, state_indexes, point_estimator_.get_clock_view());
+    } else {
+      set_detour_bound(make_detour_bound(settings, point_estimator_.get_clock_view()));
+    }
     return true;
   }
 
@@ -84,9 +102,12 @@ class FeedForwardEstimator final : public Estimator {
       return;
     }
     const TimeInterval hull = before->time.extend_to(after->time);
-    point_estimator_.widen_limits_by({to_microseconds(hull.high - before->time.high),
-                                      to_microseconds(before->time.low - hull.low)},
-                                     counter);
+    const point::OffsetLimits margins_us{to_microseconds(hull.high - before->time.high),
+                                         to_microseconds(before->time.low - hull.low)};
+    point_estimator_.widen_bounds(margins_us);
+    if (detour_bound_) {
+      detour_bound_->retract_proofs(counter, margins_us, point_estimator_.get_clock_view());
+    }
   }
 
   void require_full_quorum() override { bound_estimator_.require_full_quorum(); }
@@ -98,6 +119,9 @@ class FeedForwardEstimator final : public Estimator {
 
   bool restore_state(ByteReader& reader, const RestoreContext& context) override {
     point::PointEstimator restored = point_estimator_;
+    std::unique_ptr<DetourBound> detour_bound =
+        make_detour_bound(settings_, restored.get_clock_view());
+    restored.set_listener(detour_bound.get());
     restored.restore_state(reader, context);
     if (reader.has_failed()) {
       return false;
@@ -105,6 +129,7 @@ class FeedForwardEstimator final : public Estimator {
     // The next exchanges replace an invalid bound, but the rate takes much longer to learn.
     std::ignore = bound_estimator_.restore_state(reader, context);
     point_estimator_ = std::move(restored);
+    set_detour_bound(std::move(detour_bound));
     return true;
   }
 
@@ -125,21 +150,28 @@ class FeedForwardEstimator final : public Estimator {
   }
 
  private:
+  void set_detour_bound(std::unique_ptr<DetourBound> detour_bound) {
+    detour_bound_ = std::move(detour_bound);
+    point_estimator_.set_listener(detour_bound_.get());
+    bound_estimator_.set_accepts_wide_margins(detour_bound_ != nullptr);
+  }
+
   /// Call after a replay. `corrected_servers` now have a larger error.
   void correct_estimate(std::bitset<kMaxServerCount> corrected_servers, CounterTime now) {
     if (!bound_estimator_.get_snapshot()) {
       point_estimator_.handle_counter_discontinuity();
-    } else if (settings_.use_route_floors) {
-      // The carried interval rests on proofs that can be older than the window.
+    } else if (detour_bound_) {
+      // That bound rests on proofs that can be older than the window.
       std::vector<std::optional<MinDelays>> min_delays(settings_.server_count);
       for (std::size_t index = 0; index < min_delays.size(); ++index) {
         if (!corrected_servers[index]) {
           min_delays[index] = bound_estimator_.get_min_delays(index);
         }
       }
-      constexpr double kMaxMarginUs = 500;
-      if (const auto [late_us, early_us] = point_estimator_.widen_limits(min_delays, now);
-          !(late_us <= kMaxMarginUs && early_us <= kMaxMarginUs)) {
+      if (const auto margins_us =
+              detour_bound_->apply_correction(min_delays, now, point_estimator_.get_clock_view())) {
+        point_estimator_.widen_bounds(*margins_us);
+      } else {
         point_estimator_.handle_counter_discontinuity();
       }
     }
@@ -149,6 +181,7 @@ class FeedForwardEstimator final : public Estimator {
   bool is_route_compensated_ = false;
   BoundEstimator bound_estimator_;
   point::PointEstimator point_estimator_;
+  std::unique_ptr<DetourBound> detour_bound_;
   std::uint64_t contradiction_count_ = 0;
 };
 

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "estimator/bound/bound_estimator.h"
+#include "estimator/carried/carried_bound.h"
 #include "estimator/point/point_estimator.h"
 #include "support/scripted_network.h"
 
@@ -17,9 +18,15 @@ using namespace std::chrono_literals;
 class CarriedLimitsTest : public testing::Test, public ScriptedNetwork {
  protected:
   void SetUp() override {
+    create_estimators();
     set_on_all_paths(&ScriptedPath::min_delays, {.forward = 150us, .reverse = 150us});
     set_on_all_paths(&ScriptedPath::root_distance, 1us);
     start_detour();
+  }
+
+  void create_estimators() {
+    point_estimator.emplace(settings);
+    point_estimator->set_listener(&carried.emplace(settings, point_estimator->get_clock_view()));
   }
 
   void start_detour() {
@@ -43,7 +50,7 @@ class CarriedLimitsTest : public testing::Test, public ScriptedNetwork {
   void check_limits() {
     const Estimate estimate =
         point_estimator->update_estimate(bound_estimator.update_bound(counter).value());
-    limits = point_estimator->get_carried_limits();
+    limits = carried->get_limits(point_estimator->get_clock_view());
     for (const std::size_t end : point::kDirections) {
       const double error_us =
           point::kDirectionSigns[end] * to_microseconds(true_time - estimate.time);
@@ -57,14 +64,16 @@ class CarriedLimitsTest : public testing::Test, public ScriptedNetwork {
     point_estimator->save_state(writer);
     advance_time(downtime);
     ByteReader reader(state);
-    point_estimator.emplace(settings).restore_state(reader, {true, counter, {0, 1, 2, 3, 4, 5}});
+    create_estimators();
+    point_estimator->restore_state(reader, {true, counter, {0, 1, 2, 3, 4, 5}});
     ASSERT_FALSE(reader.has_failed());
   }
 
   EstimatorSettings settings{.server_count = 6, .use_route_floors = true};
   BoundEstimator bound_estimator{settings};
-  std::optional<point::PointEstimator> point_estimator{std::in_place, settings};
-  point::CarriedLimits limits;
+  std::optional<point::PointEstimator> point_estimator;
+  std::optional<point::carried::CarriedBound> carried;
+  point::carried::CarriedLimits limits;
 };
 
 TEST_F(CarriedLimitsTest, SteadyDetourAndRestartCostMicroseconds) {
@@ -88,7 +97,7 @@ TEST_F(CarriedLimitsTest, TwoPathsWithOppositeRampsAreOutvoted) {
     if (liar_count < 2) {
       settings.tolerated_liars = liar_count;
       bound_estimator = BoundEstimator{settings};
-      point_estimator.emplace(settings);
+      create_estimators();
       set_on_all_paths(&ScriptedPath::forward_delay, 150us);
       set_on_all_paths(&ScriptedPath::reverse_delay, 150us);
       start_detour();

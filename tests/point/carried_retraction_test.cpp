@@ -1,8 +1,8 @@
 #include <gtest/gtest.h>
 
-#include "estimator/point/carried_interval.h"
+#include "estimator/carried/carried_interval.h"
 
-namespace curlew::point {
+namespace curlew::point::carried {
 namespace {
 
 TEST(CarriedRetractionTest, RetractedProofLeavesTheLimitNoNarrowerThanWithoutIt) {
@@ -34,4 +34,4 @@ TEST(CarriedRetractionTest, RetractedProofLeavesTheLimitNoNarrowerThanWithoutIt)
 }
 
 }  // namespace
-}  // namespace curlew::point
+}  // namespace curlew::point::carried

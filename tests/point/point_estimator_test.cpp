@@ -1,5 +1,6 @@
 #include <cmath>
 
+#include "estimator/carried/carried_bound.h"
 #include "point/point_fixture.h"
 #include "support/fixture_file.h"
 
@@ -312,6 +313,8 @@ TEST_F(PointEstimatorTest, ServesNoRateChangeThatAnOscillatorCannotMake) {
 }
 
 TEST_F(PointEstimatorTest, CarriedSlopeErrorIncludesTheLagOfTheServedRate) {
+  carried::CarriedBound carried(estimator_settings, estimator.get_clock_view());
+  estimator.set_listener(&carried);
   run_for(20min);
   // These rate limits push the served rate away, and it returns at 0.1 ppm/s.
   std::ignore = estimator.update_estimate(
@@ -319,7 +322,7 @@ TEST_F(PointEstimatorTest, CarriedSlopeErrorIncludesTheLagOfTheServedRate) {
   run_for(50s);
   const double lag_ppm = 1e-3 * (estimate.rate.ppb - rate.ppb);
   EXPECT_NEAR(lag_ppm, 15, 0.5);
-  EXPECT_NEAR(estimator.get_carried_limits().slope_error_ppm, lag_ppm + 2, 2);
+  EXPECT_NEAR(carried.get_limits(estimator.get_clock_view()).slope_error_ppm, lag_ppm + 2, 2);
 }
 
 TEST_F(PointEstimatorTest, ReturnsToTheBaselineRateAfterALongDowntime) {

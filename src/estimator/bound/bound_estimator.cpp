@@ -80,7 +80,7 @@ bool BoundEstimator::has_too_many_marks(CounterTime now) const {
   }
   const bool is_resuming = now < resumption_deadline_;
   const bool is_too_wide =
-      !is_resuming && !settings_.use_route_floors && window_->get_bound().has_excessive_margin();
+      !is_resuming && !accepts_wide_margins_ && window_->get_bound().has_excessive_margin();
   return is_too_wide || votes_.has_quorum([&](std::size_t index) {
     return monitors_[index].has_unexplained_mark(now);
   }) || !votes_.has_quorum([&](std::size_t index) {

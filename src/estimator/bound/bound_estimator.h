@@ -19,6 +19,12 @@ class BoundEstimator {
   explicit BoundEstimator(const EstimatorSettings& settings)
       : settings_(settings), votes_(settings), min_delays_(settings.server_count) {}
 
+  /// By default, margins that make the bound too wide to serve count as a contradiction, because a
+  /// new bound is narrower. A caller that can serve a narrower one meanwhile accepts them.
+  void set_accepts_wide_margins(bool accepts_wide_margins) {
+    accepts_wide_margins_ = accepts_wide_margins;
+  }
+
   /// Whether `exchange` declares less than an earlier one of its server did. weaken_delays() must
   /// then precede add_exchange().
   [[nodiscard]] bool has_weaker_delays(const Exchange& exchange) const {
@@ -95,6 +101,7 @@ class BoundEstimator {
   [[nodiscard]] Bound make_bound(const BoundSnapshot& snapshot, CounterTime fresh_until) const;
 
   EstimatorSettings settings_;
+  bool accepts_wide_margins_ = false;
   VoteMap votes_;
   std::optional<BoundWindow> window_;
   /// By server index, while `window_` is set.

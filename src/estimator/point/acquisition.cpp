@@ -341,7 +341,9 @@ UncertainValue PointEstimator::get_prior_slope(double downtime_s) const {
 void PointEstimator::start_tracking(const Origin& origin, const Trajectory& trajectory,
                                     double slope_error_ppm) {
   is_tracking_ = true;
-  carried_ = CarriedInterval(votes_, max_curvature_ppm_per_s_, trajectory.time_s);
+  if (listener_ != nullptr) {
+    listener_->handle_tracking_start(trajectory.time_s);
+  }
   slope_correction_ppm_ = 0;
   origin_ = origin;
   clock_ = LocalClock(*parameters_, votes_, std::vector<PathLevels>(histories_.size()), trajectory,
@@ -351,10 +353,10 @@ void PointEstimator::start_tracking(const Origin& origin, const Trajectory& traj
   block_interval_s_ = (origin.time_s - trajectory.time_s) / kAcquisitionSampleCount;
   for (const auto& [exchange, bound] : std::exchange(first_exchanges_, {})) {
     track_exchange(exchange);
-    if (bound) {
+    if (bound && listener_ != nullptr) {
       const OffsetRange range = origin.get_offset_range(
           *bound, clock_.get_trajectory().get_phase_us(origin.get_time_s(bound->counter)));
-      carried_.add_proof(origin.get_time_s(bound->counter), {range.max_us, -range.min_us});
+      listener_->handle_earlier_bound(origin.get_time_s(bound->counter), range);
     }
   }
 }

@@ -27,21 +27,17 @@ constexpr double kRateCheckSpanS = 400;
 PointEstimator::PointEstimator(const EstimatorSettings& settings, const Parameters& parameters)
     : parameters_(&parameters),
       votes_(settings),
-      max_curvature_ppm_per_s_(1e-3 * settings.envelope.rate_change_limit_ppb_per_s),
       server_errors_(parameters, settings.server_count),
       min_delays_(settings.server_count),
-      root_distances_us_(settings.server_count),
       rate_error_(settings.envelope.max_nominal_error),
       clock_(parameters, votes_, std::vector<PathLevels>(settings.server_count), {}, 0),
       histories_(settings.server_count),
       excluded_histories_(settings.server_count),
-      carried_(votes_, max_curvature_ppm_per_s_),
       offsets_(settings.server_count) {}
 
 void PointEstimator::add_exchange(const Exchange& exchange) {
   server_errors_.add_exchange(exchange);
   min_delays_[exchange.server_index] = exchange.min_delays;
-  root_distances_us_[exchange.server_index] = to_microseconds(exchange.root_distance);
   if (is_tracking_ && origin_->get_time_s(exchange.counter_receive) >
                           block_end_s_ + std::max(kMaxGapS, 3 * block_interval_s_)) {
     discard_offset();
@@ -98,8 +94,11 @@ void PointEstimator::close_block() {
   for (PathHistory& history : histories_) {
     history.shift_delays(advance_us);
   }
-  carried_.add_blocks(histories_, min_delays_, block_end_s_, advance_us, slope_ppm,
-                      std::max(slope_ppm.value - min_slope_ppm_, max_slope_ppm_ - slope_ppm.value));
+  if (listener_ != nullptr) {
+    listener_->handle_fit(get_clock_view(), {block_end_s_, advance_us, slope_ppm,
+                                             std::max(slope_ppm.value - min_slope_ppm_,
+                                                      max_slope_ppm_ - slope_ppm.value)});
+  }
 
   for (std::size_t index = 0; index < histories_.size(); ++index) {
     if (histories_[index].get_open_block().is_empty()) {
@@ -117,7 +116,9 @@ void PointEstimator::close_block() {
   offset_us_ =
       find_offset(histories_, server_errors_us, offsets_, range_, drift_variance_us2_, elapsed_s)
           .value;
-  update_supported_limits(elapsed_s);
+  if (listener_ != nullptr) {
+    listener_->handle_stored_blocks(get_clock_view(), elapsed_s);
+  }
 }
 
 UncertainValue PointEstimator::find_offset(std::span<const PathHistory> histories,
@@ -154,7 +155,7 @@ UncertainValue PointEstimator::find_offset(std::span<const PathHistory> historie
 Estimate PointEstimator::update_estimate(const Bound& bound) {
   min_slope_ppm_ = to_slope_ppm(bound.max_rate);
   max_slope_ppm_ = to_slope_ppm(bound.min_rate);
-  carried_limits_ = {};
+  rate_lag_ppm_ = 0;
   Estimate estimate = is_tracking_ ? track_estimate(bound) : acquire_estimate(bound);
   // Queues can move the fitted rate faster than the oscillator can change.
   if (served_rate_) {
@@ -165,8 +166,7 @@ Estimate PointEstimator::update_estimate(const Bound& bound) {
         clamp_number(estimate.rate.ppb, served_rate_->rate.ppb - max_change_ppb,
                      served_rate_->rate.ppb + max_change_ppb);
     const double served_ppb = clamp_number(limited_ppb, bound.min_rate.ppb, bound.max_rate.ppb);
-    // The carried slope error is that of the local clock, which the served rate now lags.
-    carried_limits_.slope_error_ppm += 1e-3 * std::abs(estimate.rate.ppb - served_ppb);
+    rate_lag_ppm_ = 1e-3 * std::abs(estimate.rate.ppb - served_ppb);
     estimate.rate.ppb = served_ppb;
   }
   if (served_rate_ || (is_tracking_ && baseline_ && baseline_->span_s > kRateSettlingS)) {
@@ -193,11 +193,9 @@ Estimate PointEstimator::track_estimate(const Bound& bound) {
   range_ = origin_->get_offset_range(bound, trajectory.get_phase_us(range_time_s_));
   const Rate rate = to_rate(trajectory.get_slope_ppm(range_time_s_) + slope_correction_ppm_);
   const Estimate estimate = make_estimate(bound, range_, offset_us_, rate);
-  carried_.add_proof(range_time_s_, {range_.max_us, -range_.min_us});
-  carried_limits_ = carried_.get_limits(range_time_s_);
-  const double offset_us = clamp_number(offset_us_, range_.min_us, range_.max_us);
-  for (const std::size_t end : kDirections) {
-    carried_limits_.limits_us[end] -= kDirectionSigns[end] * offset_us;
+  if (listener_ != nullptr) {
+    listener_->handle_estimate(range_time_s_, range_,
+                               clamp_number(offset_us_, range_.min_us, range_.max_us));
   }
   // A local clock whose rate is far outside the bound has lost its levels.
   if (!(std::abs(rate_.ppb - clamp_number(rate_.ppb, bound.min_rate.ppb, bound.max_rate.ppb)) <
@@ -209,8 +207,14 @@ Estimate PointEstimator::track_estimate(const Bound& bound) {
   return estimate;
 }
 
-bool PointEstimator::is_declared() const {
-  return std::ranges::any_of(min_delays_, [](MinDelays delays) { return delays != MinDelays{}; });
+ClockView PointEstimator::get_clock_view() const {
+  return {.origin = is_tracking_ ? &*origin_ : nullptr,
+          .time_s = clock_.get_trajectory().time_s,
+          .offset_us = offset_us_,
+          .drift_variance_us2 = drift_variance_us2_,
+          .rate_lag_ppm = rate_lag_ppm_,
+          .histories = histories_,
+          .min_delays = min_delays_};
 }
 
 void PointEstimator::review_history() {
@@ -243,7 +247,9 @@ void PointEstimator::discard_offset() {
   is_tracking_ = false;
   is_holdover_valid_ = false;
   first_exchanges_.clear();
-  supported_limits_us_ = {kInfinity, kInfinity};
+  if (listener_ != nullptr) {
+    listener_->handle_tracking_end();
+  }
   std::ranges::fill(excluded_histories_, PathHistory{});
   for (PathHistory& history : histories_) {
     history = PathHistory(std::move(history.get_store()));

@@ -9,7 +9,7 @@
 
 #include "estimator/estimator.h"
 #include "estimator/point/baseline.h"
-#include "estimator/point/carried_interval.h"
+#include "estimator/point/clock_listener.h"
 #include "estimator/point/local_clock.h"
 #include "estimator/point/offset_vote.h"
 #include "estimator/point/server_errors.h"
@@ -37,18 +37,13 @@ class PointEstimator {
 
   void reconfigure(const EstimatorSettings& settings, const StateIndexes& state_indexes);
 
-  /// Widens the carried interval by how much less the servers with `min_delays` prove than all
-  /// servers did at the last block. Returns those margins, which may be infinite.
-  [[nodiscard]] OffsetLimits widen_limits(std::span<const std::optional<MinDelays>> min_delays,
-                                          CounterTime now);
+  /// The bounds that it has got so far may have been too narrow by `margins_us`.
+  void widen_bounds(const OffsetLimits& margins_us);
 
-  /// Widens the carried interval, or drops the bounds from which it will start. With `start`, only
-  /// the bounds from that counter value on can be wrong by `margins_us`.
-  void widen_limits_by(const OffsetLimits& margins_us,
-                       std::optional<CounterTime> start = std::nullopt);
+  /// `listener` may be null. It must outlive its use by this estimator and by each copy.
+  void set_listener(ClockListener* listener) { listener_ = listener; }
 
-  /// Returns the lowest stored round trip of each path, or Duration::max().
-  [[nodiscard]] std::vector<Duration> find_shortest_round_trips() const;
+  [[nodiscard]] ClockView get_clock_view() const;
 
   void save_state(ByteWriter& writer) const;
 
@@ -65,15 +60,9 @@ class PointEstimator {
     offsets_[server_index].is_known_liar = is_known_liar;
   }
 
-  /// Returns the carried interval, relative to the result of the last update_estimate().
-  [[nodiscard]] const CarriedLimits& get_carried_limits() const { return carried_limits_; }
-
   /// Returns how far the result of the last update_estimate() can move in each direction before it
   /// passes the offset of every honest server. The range includes zero.
   [[nodiscard]] OffsetRange get_supported_corrections() const { return supported_corrections_; }
-
-  /// Whether the operator has declared a minimum delay of any path.
-  [[nodiscard]] bool is_declared() const;
 
   [[nodiscard]] const BlockSummary& get_path_summary(std::size_t server_index) const {
     return histories_[server_index].get_summary();
@@ -99,12 +88,8 @@ class PointEstimator {
     std::optional<Bound> bound;
   };
 
-  /// Moves the saved members that have an element for each server. `time_s` is that of the clock.
-  void select_paths(const StateIndexes& state_indexes, double time_s);
-  /// Votes on the limits that the stored exchanges prove. A server for which
-  /// `get_min_delays(index)` returns std::nullopt is silent.
-  [[nodiscard]] OffsetLimits find_supported_limits(const auto& get_min_delays) const;
-  void update_supported_limits(double elapsed_s);
+  /// Moves the saved members that have an element for each server.
+  void select_paths(const StateIndexes& state_indexes);
   void save_first_exchanges(ByteWriter& writer) const;
   void restore_first_exchanges(ByteReader& reader, const RestoreContext& context);
   void add_first_exchange(const Exchange& exchange);
@@ -128,11 +113,9 @@ class PointEstimator {
 
   const Parameters* parameters_;
   VoteMap votes_;
-  double max_curvature_ppm_per_s_;
+  ClockListener* listener_ = nullptr;
   ServerErrors server_errors_;
   std::vector<MinDelays> min_delays_;
-  /// Of each server's last exchange; infinite from a correction until its next one.
-  std::vector<double> root_distances_us_;
   Rate rate_;
   Rate rate_error_;
   /// Added to the local clock's slope in the served rate.
@@ -161,7 +144,6 @@ class PointEstimator {
   /// The exchanges that the bound excludes. They serve only the local clock, because a server with
   /// a constant error still measures the rate.
   std::vector<PathHistory> excluded_histories_;
-  CarriedInterval carried_;
 
   std::optional<Baseline> baseline_;
   /// The counter has run without interruption since this time.
@@ -171,15 +153,12 @@ class PointEstimator {
   std::vector<PathOffset> offsets_;
   /// True time minus the local clock.
   double offset_us_ = 0;
-  /// The limits of that offset by the stored exchanges, on which the bound may rest.
-  OffsetLimits supported_limits_us_{kInfinity, kInfinity};
   /// The limits of that offset by the latest bound, and the time of that bound.
   OffsetRange range_;
   /// The limits of the clock's slope by that bound.
   double min_slope_ppm_ = -kInfinity;
   double max_slope_ppm_ = kInfinity;
-  /// Relative to the latest estimate.
-  CarriedLimits carried_limits_;
+  double rate_lag_ppm_ = 0;
   OffsetRange supported_corrections_{0, 0};
   double range_time_s_ = 0;
 };

@@ -52,6 +52,10 @@ inline constexpr std::array kDirections{kForward, kReverse};
 /// A clock that is behind by x makes each delay look longer by its sign times x.
 inline constexpr std::array<double, 2> kDirectionSigns{1, -1};
 
+/// One element for each end of an interval, by the direction that proves it: true time is at most
+/// [kForward] ahead of some clock, and at most [kReverse] behind.
+using OffsetLimits = std::array<double, 2>;
+
 /// An exchange, as seen by some clock.
 struct Sample {
   /// Counter time halfway through the exchange, from an arbitrary origin.

@@ -2,10 +2,10 @@
 
 #include <algorithm>
 #include <cmath>
-#include <concepts>
 #include <cstdint>
 
 #include "estimator/point/point_estimator.h"
+#include "estimator/point/saved_numbers.h"
 
 namespace curlew::point {
 namespace {
@@ -18,30 +18,6 @@ constexpr double kMinSavedBlockS = 0.5;
 
 /// More liars than are tolerated can cause any slope.
 bool is_supported_slope(double slope_ppm) { return std::abs(slope_ppm) < kMaxSlopePpm; }
-
-bool is_supported_number(StoredNumber auto value) {
-  return std::abs(static_cast<double>(value)) < to_nanoseconds(kTimestampLimit);
-}
-
-struct SavedEstimateFormat : FixedWidthFormat {
-  static constexpr std::size_t kMaxElementCount = ExchangeStore::kMaxBlockCount;
-
-  /// Saturates below the decoder's limit, which the variance of a liar's delays can exceed.
-  template <StoredNumber Value>
-  static void write_number(auto& writer, Value value) {
-    if constexpr (std::floating_point<Value>) {
-      constexpr auto kLimit = static_cast<Value>(kTimestampLimit.count()) / 2;
-      value = std::abs(value) < kLimit ? value : std::copysign(kLimit, value);
-    }
-    FixedWidthFormat::write_number(writer, value);
-  }
-
-  template <StoredNumber Value>
-  static void read_number(ByteReader& reader, Value& value) {
-    FixedWidthFormat::read_number(reader, value);
-    reader.require_valid(is_supported_number(value));
-  }
-};
 
 /// One of the exchanges of an unfinished acquisition.
 struct SavedExchange {
@@ -61,12 +37,39 @@ struct SavedExchangeFormat : FixedWidthFormat {
   static constexpr std::size_t kMaxElementCount = 128;
 };
 
-struct Version3EstimateFormat : SavedEstimateFormat {};
+/// Appends a list of elements of `element_size` bytes, and `suffix_size` further bytes, to
+/// `output`.
+void copy_list(ByteReader& reader, std::size_t element_size, std::size_t suffix_size,
+               Bytes& output) {
+  const auto element_count = reader.read_number<std::uint8_t>();
+  ByteWriter writer(output);
+  writer.write_number(element_count);
+  writer.write_bytes(reader.read_bytes(element_count * element_size + suffix_size));
+}
+
+/// Reads the clock's fitted slope and its variance, and returns the listener's state. Up to version
+/// 5, that state has no size, and lies on both sides of the two numbers.
+Bytes read_last_fields(ByteReader& reader, std::uint32_t version, double& slope_ppm,
+                       double& variance_ppm2) {
+  constexpr std::size_t kNumberSize = sizeof(double);
+  Bytes state;
+  ByteWriter writer(state);
+  if (version == 3) {
+    copy_list(reader, 1 + 38 * kNumberSize, 14 * kNumberSize, state);
+  } else if (version <= 5) {
+    copy_list(reader, 1 + 32 * kNumberSize, 10 * kNumberSize, state);
+  } else {
+    writer.write_bytes(reader.read_sized_bytes());
+  }
+  FieldDecoder<SavedEstimateFormat>{reader}(slope_ppm, variance_ppm2);
+  if (version == 4 || version == 5) {
+    writer.write_bytes(reader.read_bytes(2 * kNumberSize));
+    copy_list(reader, kNumberSize, 0, state);
+  }
+  return state;
+}
 
 }  // namespace
-
-template <>
-inline constexpr bool kDecodesVersion3<FieldDecoder<Version3EstimateFormat>> = true;
 
 void PointEstimator::save_state(ByteWriter& writer) const {
   // The open block is not saved, so processes that are shorter than a block would learn nothing.
@@ -76,6 +79,9 @@ void PointEstimator::save_state(ByteWriter& writer) const {
   if (is_tracking_ && block_end_s_ - block_start_s_ >= kMinSavedBlockS &&
       std::ranges::none_of(histories_, has_closed_block)) {
     PointEstimator closed = *this;
+    const std::unique_ptr<ClockListener> listener =
+        listener_ != nullptr ? listener_->clone_listener() : nullptr;
+    closed.listener_ = listener.get();
     closed.close_block();
     closed.save_state(writer);
     return;
@@ -88,10 +94,13 @@ void PointEstimator::save_state(ByteWriter& writer) const {
   encoder(has_rate);
   if (has_rate) {
     encoder(is_tracking_, origin_->counter, origin_->time, origin_->time_s, trajectory, offset_us_,
-            drift_variance_us2_, run_start_s_, baseline_, clock_.get_paths(), offsets_, histories_,
-            carried_, clock_.get_trajectory().slope_ppm,
-            clock_.get_filter().get_slope_variance_ppm2(), supported_limits_us_[kForward],
-            supported_limits_us_[kReverse], root_distances_us_);
+            drift_variance_us2_, run_start_s_, baseline_, clock_.get_paths(), offsets_, histories_);
+    Bytes listener_state;
+    if (ByteWriter listener_writer(listener_state); listener_ != nullptr) {
+      listener_->save_state(listener_writer);
+    }
+    writer.write_sized_bytes(listener_state);
+    encoder(clock_.get_trajectory().slope_ppm, clock_.get_filter().get_slope_variance_ppm2());
   }
   save_first_exchanges(writer);
 }
@@ -155,7 +164,7 @@ void PointEstimator::restore_state(ByteReader& reader, const RestoreContext& con
   std::vector<PathLevels> paths;
   std::vector<PathOffset> offsets;
   std::vector<PathHistory> histories;
-  std::vector<double> root_distances_us;
+  Bytes listener_state;
   if (context.format_version == 1) {
     // Version 1 has learned floors instead of exchanges, so only its rates carry over.
     constexpr std::size_t kUnusedFieldsSize = 12;
@@ -170,17 +179,8 @@ void PointEstimator::restore_state(ByteReader& reader, const RestoreContext& con
     decoder(was_tracking, origin.counter, origin.time, origin.time_s, trajectory, offset_us_,
             drift_variance_us2_, run_start_s_, baseline_, paths, offsets, histories);
     if (context.format_version >= 3) {
-      carried_.get_paths().clear();
-      if (context.format_version == 3) {
-        FieldDecoder<Version3EstimateFormat>{reader}(carried_);
-      } else {
-        decoder(carried_);
-      }
-      decoder(fitted_slope_ppm, slope_variance_ppm2);
-    }
-    supported_limits_us_ = {offset_us_, -offset_us_};
-    if (context.format_version >= 4) {
-      decoder(supported_limits_us_[kForward], supported_limits_us_[kReverse], root_distances_us);
+      listener_state =
+          read_last_fields(reader, context.format_version, fitted_slope_ppm, slope_variance_ppm2);
     }
   }
   if (context.format_version >= 4) {
@@ -199,17 +199,13 @@ void PointEstimator::restore_state(ByteReader& reader, const RestoreContext& con
   origin_ = origin;
   offsets_ = std::move(offsets);
   histories_ = std::move(histories);
-  root_distances_us_ = std::move(root_distances_us);
-  select_paths(context.saved_server_indexes, trajectory.time_s);
+  select_paths(context.saved_server_indexes);
   // The first block has its full length, so the first answers have the saved rate.
   block_start_s_ = origin.get_time_s(context.now);
   block_end_s_ = trajectory.time_s;
   is_tracking_ =
       was_tracking && context.is_same_boot && origin.get_time_s(context.now) >= trajectory.time_s;
   is_holdover_valid_ = context.is_same_boot;
-  if (!is_tracking_) {
-    supported_limits_us_ = {kInfinity, kInfinity};
-  }
   // The served slope lags behind a fast change, and so would a clock that continued with it.
   Trajectory resumed = trajectory;
   resumed.slope_ppm =
@@ -222,6 +218,9 @@ void PointEstimator::restore_state(ByteReader& reader, const RestoreContext& con
   set_rate({trajectory.slope_ppm, is_tracking_ ? kSavedSlopeErrorPpm : 1e-3 * rate_error_.ppb});
   if (context.is_same_boot) {
     served_rate_ = {context.now, rate_};
+  }
+  if (listener_ != nullptr) {
+    listener_->restore_state(listener_state, context, get_clock_view());
   }
 }
 

@@ -1,10 +1,10 @@
-#include "estimator/point/ramp_tracker.h"
+#include "estimator/carried/ramp_tracker.h"
 
 #include <algorithm>
 
 #include "common/min_max.h"
 
-namespace curlew::point {
+namespace curlew::point::carried {
 namespace {
 
 /// A delay that moves by less than this multiple of its noise is steady.
@@ -45,4 +45,4 @@ double RampTracker::add_block(const DelayMovement& own, const DelayMovement& opp
   return slope_ppm;
 }
 
-}  // namespace curlew::point
+}  // namespace curlew::point::carried

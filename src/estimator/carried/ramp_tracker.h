@@ -2,9 +2,9 @@
 
 #include <array>
 
-#include "estimator/point/change_filter.h"
+#include "estimator/carried/change_filter.h"
 
-namespace curlew::point {
+namespace curlew::point::carried {
 
 /// Measures the movement of a path's delays toward one end while their counted levels are
 /// unreliable.
@@ -28,4 +28,4 @@ class RampTracker {
   std::array<double, 2> slopes_ppm_{};
 };
 
-}  // namespace curlew::point
+}  // namespace curlew::point::carried

@@ -1,10 +1,10 @@
-#include "estimator/point/carried_interval.h"
+#include "estimator/carried/carried_interval.h"
 
 #include <algorithm>
 #include <cmath>
 #include <utility>
 
-namespace curlew::point {
+namespace curlew::point::carried {
 namespace {
 
 /// The local clock can lag behind a change of the oscillator's rate by about this time.
@@ -130,4 +130,4 @@ CarriedLimits CarriedInterval::get_limits(double time_s) const {
   return limits;
 }
 
-}  // namespace curlew::point
+}  // namespace curlew::point::carried

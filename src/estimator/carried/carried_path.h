@@ -2,16 +2,12 @@
 
 #include <array>
 
+#include "estimator/carried/change_filter.h"
+#include "estimator/carried/ramp_tracker.h"
 #include "estimator/exchange.h"
-#include "estimator/point/change_filter.h"
 #include "estimator/point/path_history.h"
-#include "estimator/point/ramp_tracker.h"
 
-namespace curlew::point {
-
-/// One element for each end of an interval, by the direction that proves it: true time is at most
-/// [kForward] ahead of some clock, and at most [kReverse] behind.
-using OffsetLimits = std::array<double, 2>;
+namespace curlew::point::carried {
 
 /// What the local clock did in one block.
 struct ClockStep {
@@ -156,4 +152,4 @@ class CarriedPath {
   double server_error_us_ = 0;
 };
 
-}  // namespace curlew::point
+}  // namespace curlew::point::carried

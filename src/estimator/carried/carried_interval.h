@@ -3,10 +3,10 @@
 #include <span>
 #include <vector>
 
-#include "estimator/point/carried_path.h"
+#include "estimator/carried/carried_path.h"
 #include "estimator/vote_map.h"
 
-namespace curlew::point {
+namespace curlew::point::carried {
 
 /// Limits on true time that rest on the path assumption.
 struct CarriedLimits {
@@ -105,4 +105,4 @@ class CarriedInterval {
   std::array<Narrowing, 4> narrowings_;
 };
 
-}  // namespace curlew::point
+}  // namespace curlew::point::carried

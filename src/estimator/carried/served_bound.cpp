@@ -1,10 +1,10 @@
-#include "estimator/served_bound.h"
+#include "estimator/carried/served_bound.h"
 
 #include <algorithm>
 #include <cmath>
 #include <optional>
 
-namespace curlew {
+namespace curlew::point::carried {
 namespace {
 
 /// A purpose for which an unproved end is served.
@@ -22,7 +22,7 @@ constexpr BoundTarget kAnswerTarget{1000, 850};
 constexpr double kUpdateIntervalS = 1.2;
 
 std::optional<Bound> meet_target(const BoundTarget& target, const Estimate& estimate,
-                                 const point::CarriedLimits& carried) {
+                                 const CarriedLimits& carried) {
   Bound bound = estimate.bound;
   const double causal_margin_ppm = 1e-3 * std::max(estimate.rate.ppb - bound.min_rate.ppb,
                                                    bound.max_rate.ppb - estimate.rate.ppb);
@@ -32,8 +32,8 @@ std::optional<Bound> meet_target(const BoundTarget& target, const Estimate& esti
                2 * carried.slope_error_ppm);
   const double max_error_us =
       target.max_error_us - kUpdateIntervalS * std::min(margin_ppm, causal_margin_ppm);
-  for (const std::size_t end : point::kDirections) {
-    UnixTime& limit = end == point::kForward ? bound.latest : bound.earliest;
+  for (const std::size_t end : kDirections) {
+    UnixTime& limit = end == kForward ? bound.latest : bound.earliest;
     if (to_microseconds(abs(limit - estimate.time)) <=
         std::min(max_error_us, 0.95 * target.max_error_us)) {
       continue;
@@ -46,7 +46,7 @@ std::optional<Bound> meet_target(const BoundTarget& target, const Estimate& esti
         std::min(abs(limit - estimate.time),
                  round_to_duration(
                      1e3 * std::max(error_us, std::min(max_error_us, target.served_error_us))));
-    limit = end == point::kForward ? estimate.time + error : estimate.time - error;
+    limit = end == kForward ? estimate.time + error : estimate.time - error;
     bound.route_compensated = true;
   }
   if (bound.route_compensated) {
@@ -58,7 +58,7 @@ std::optional<Bound> meet_target(const BoundTarget& target, const Estimate& esti
 
 }  // namespace
 
-Bound select_served_bound(const Estimate& estimate, const point::CarriedLimits& carried,
+Bound select_served_bound(const Estimate& estimate, const CarriedLimits& carried,
                           bool is_declared) {
   // An estimate that a proved end has pushed is wrong by an unknown amount, and needs the wide
   // margin.
@@ -72,20 +72,4 @@ Bound select_served_bound(const Estimate& estimate, const point::CarriedLimits& 
   return meet_target(kAnswerTarget, estimate, carried).value_or(estimate.bound);
 }
 
-UnixTime select_served_time(const Estimate& estimate, point::OffsetRange corrections) {
-  // The rest of 1 ms covers the growth of the bound until the next update.
-  constexpr Duration kMaxDistance = std::chrono::microseconds{950};
-  const Bound& bound = estimate.bound;
-  const Duration width = bound.latest - bound.earliest;
-  if (bound.route_compensated || to_microseconds(width) > 2 * kAnswerTarget.max_error_us) {
-    return estimate.time;
-  }
-  const Duration distance = std::max(kMaxDistance, width - width / 2);
-  const UnixTime target =
-      std::clamp(estimate.time, bound.latest - distance, bound.earliest + distance);
-  return estimate.time +
-         round_to_duration(std::clamp(to_nanoseconds(target - estimate.time),
-                                      1e3 * corrections.min_us, 1e3 * corrections.max_us));
-}
-
-}  // namespace curlew
+}  // namespace curlew::point::carried

@@ -1,9 +1,9 @@
-#include "estimator/point/carried_path.h"
+#include "estimator/carried/carried_path.h"
 
 #include <algorithm>
 #include <cmath>
 
-namespace curlew::point {
+namespace curlew::point::carried {
 namespace {
 
 /// A direction that stays within x of the clock confirms the clock's slope to x over this time.
@@ -309,4 +309,4 @@ void CarriedPath::follow_vote(std::size_t end, double valid_us, double majority_
   }
 }
 
-}  // namespace curlew::point
+}  // namespace curlew::point::carried

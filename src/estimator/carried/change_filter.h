@@ -4,7 +4,7 @@
 
 #include "estimator/point/sample.h"
 
-namespace curlew::point {
+namespace curlew::point::carried {
 
 /// What one more value shows of a series of delays.
 struct DelayMovement {
@@ -67,4 +67,4 @@ class ChangeFilter {
   std::array<double, 8> residuals_us_{};
 };
 
-}  // namespace curlew::point
+}  // namespace curlew::point::carried

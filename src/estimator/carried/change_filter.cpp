@@ -1,10 +1,10 @@
-#include "estimator/point/change_filter.h"
+#include "estimator/carried/change_filter.h"
 
 #include <algorithm>
 #include <cmath>
 #include <utility>
 
-namespace curlew::point {
+namespace curlew::point::carried {
 namespace {
 
 /// Longer than most bursts of a queue, and than the period of a TCP flow's sawtooth.
@@ -117,4 +117,4 @@ DelayMovement ChangeFilter::add_value(double value_us, double elapsed_s, bool ha
           .increase_us = increase_us};
 }
 
-}  // namespace curlew::point
+}  // namespace curlew::point::carried

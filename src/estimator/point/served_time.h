@@ -1,0 +1,12 @@
+#pragma once
+
+#include "estimator/estimate.h"
+#include "estimator/point/clock_origin.h"
+
+namespace curlew::point {
+
+/// Returns the time to serve with a proved bound. Precise liars can draw `estimate.time` so far
+/// from one end that readers get no answer. It then moves towards that end, within `corrections`.
+[[nodiscard]] UnixTime select_served_time(const Estimate& estimate, OffsetRange corrections);
+
+}  // namespace curlew::point
