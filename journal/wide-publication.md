@@ -31,4 +31,11 @@ about twice as wide as the proof. It is used only once carried answers have expi
 
 ## Results
 
-RESULTS
+`curlew-bench simulate --hosts 96`, with default settings:
+
+| Scenario | Answered | Recorded within 50 us | Wide intervals | Of which hold true time |
+| --- | --- | --- | --- | --- |
+| `storm` | 81.6% | 100% | 126,819 | 100% |
+| `storm-realistic` | 81.6% | 100% | 126,942 | 100% |
+
+On a loaded machine, three alternating runs of `now()` gave 25.0, 25.2 and 25.2 ns with release 0.5.0, and 23.5, 25.1 and 24.3 ns with this change and the check for VMClock.

@@ -187,7 +187,7 @@ class Timekeeper {
   [[nodiscard]] static bool can_answer_after(const Estimate& estimate, Duration delay);
   [[nodiscard]] bool is_inherited_segment_better(const Estimate& estimate) const;
   void end_inherited_segment_at_dispute();
-  void check_unattended_page(const Bound* bound);
+  void check_unattended_page(const Bound& bound);
   [[nodiscard]] bool ignores_leap_second(const Segment& segment) const;
   [[nodiscard]] bool agrees_with_page(const Bound& bound) const;
   [[nodiscard]] bool defer_withdrawal(const Estimate& estimate);

@@ -69,22 +69,27 @@ void Timekeeper::record_segment(const Segment& segment) {
 }
 
 /// Until a quorum confirms the page of an earlier daemon, the counter may have run through all of
-/// its last segment and jumped back unnoticed. `bound` is null after a contradiction.
-void Timekeeper::check_unattended_page(const Bound* bound) {
+/// its last segment and jumped back unnoticed.
+void Timekeeper::check_unattended_page(const Bound& bound) {
+  // A false declaration explains a smaller difference, and hides no jump that agreement would not.
+  constexpr Duration kMaxDifference{5 * kMaxBoundNs};
   if (!unattended_page_) [[likely]] {
     return;
   }
   const Segment& segment = unattended_page_->segment;
-  const RecordedTime page_time = evaluate_recorded_time(segment, now_ticks_);
-  if (bound == nullptr ||
-      (page_time.has_answer() && !page_time.route_compensated &&
-       (UnixTime{Duration{page_time.latest_ns}} < leap_tracker_.to_utc(bound->earliest) ||
-        UnixTime{Duration{page_time.earliest_ns}} > leap_tracker_.to_utc(bound->latest)))) {
-    publisher_.end_estimate(
-        find_successor_start(segment, segment.start_counter + segment.span_ticks).min_time_ns);
+  const std::int64_t end_time_ns =
+      find_successor_start(segment, segment.start_counter + segment.span_ticks).min_time_ns;
+  const UnixTime page_time{Duration{extrapolate_estimate(segment, now_ticks_)}};
+  const UnixTime earliest = leap_tracker_.to_utc(bound.earliest);
+  const UnixTime latest = leap_tracker_.to_utc(bound.latest);
+  if (earliest > UnixTime{Duration{end_time_ns}}) {
+    unattended_page_.reset();
+  } else if (page_time < earliest - kMaxDifference || page_time > latest + kMaxDifference) {
+    publisher_.end_estimate(end_time_ns);
     has_inherited_segment_ = false;
     unattended_page_.reset();
-  } else if (bound->fresh_until > unattended_page_->fresh_until) {
+  } else if (bound.fresh_until > unattended_page_->fresh_until &&
+             latest - earliest < kMaxDifference) {
     unattended_page_.reset();
   }
 }

@@ -53,7 +53,7 @@ void Timekeeper::update_page() {
     withhold_time(ServiceLimit::kLeapSecond);
     return;
   }
-  check_unattended_page(&estimate->proved_bound);
+  check_unattended_page(estimate->proved_bound);
   if (!apply_guards(estimate->time)) {
     return;
   }
@@ -172,17 +172,13 @@ void Timekeeper::publish_estimate(const Estimate& estimate) {
 }
 
 void Timekeeper::withhold_time(ServiceLimit limit) {
-  if (limit == ServiceLimit::kContradiction) {
-    check_unattended_page(nullptr);
-  } else if (limit == ServiceLimit::kCommitWait) {
-    unattended_page_.reset();
-  }
   withholding_limit_ = limit;
   published_estimate_.reset();
   has_inherited_segment_ = false;
   withdrawal_deadline_.reset();
   disagreeing_servers_.reset();
   if (limit == ServiceLimit::kCommitWait) {
+    unattended_page_.reset();
     publisher_.end_estimate();
   } else {
     publisher_.publish_unsynchronized();

@@ -80,6 +80,19 @@ TEST_F(JumpInvariantTest, BackwardCounterJumpAfterHoldoverPastTheCeilingKeepsThe
   EXPECT_LT(run_until_answer(), 21s);
 }
 
+TEST_F(JumpInvariantTest, SmallContradictionOfAnUnattendedPageCostsNoWait) {
+  for (const Duration server_error : {-1ms, 1ms}) {
+    kill_host();
+    expected_error.reset();
+    set_server_errors(6, server_error);
+    start_host();
+    run_for(3s);
+    expected_error = server_error;
+    EXPECT_TRUE(read_clock().has_time());
+    run_for(4min);
+  }
+}
+
 TEST_F(JumpInvariantTest, UndetectedCounterJumpWithinADowntimeKeepsTheOrder) {
   for (const Duration server_error : {-30s, -5s}) {
     for (const bool has_calibration : {true, false}) {
