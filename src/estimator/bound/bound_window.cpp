@@ -13,8 +13,11 @@ constexpr Duration kMaxLearningTime = std::chrono::minutes{12};
 /// The window moves by this fraction of its length at a time.
 constexpr int kWindowStepCount = 8;
 
-/// At the default length, the merged rounds are as far apart as the entries of BoundHistory.
-constexpr double kRoundSpacingShare = 13.0 / to_seconds(kLiarWindow);
+/// At the default length, the saved rounds are as far apart as the entries of BoundHistory.
+constexpr double kSavedSpacingShare = 13.0 / to_seconds(kLiarWindow);
+
+/// Closer rounds narrow the drift limits sooner after a rare fast exchange.
+constexpr double kSpacingShare = kSavedSpacingShare / 3;
 
 /// Limits the log's size while the window does not move.
 constexpr std::size_t kMaxNewRoundCount = 256;
@@ -93,8 +96,9 @@ bool BoundWindow::move_window(CounterTime min_start) {
 
 void BoundWindow::compact_log(ExchangeLog& log, const std::optional<DriftInterval>& drift) const {
   const Duration min_length = compute_window_length(settings_.envelope, {});
-  log.compact_rounds(round_to_duration(kRoundSpacingShare * to_nanoseconds(min_length)),
-                     std::max(min_length, kMaxLearningTime), drift);
+  log.compact_rounds(
+      round_to_duration((drift ? kSavedSpacingShare : kSpacingShare) * to_nanoseconds(min_length)),
+      std::max(min_length, kMaxLearningTime), drift);
 }
 
 ExchangeLog BoundWindow::make_compact_log() const {

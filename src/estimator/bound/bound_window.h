@@ -52,6 +52,7 @@ class BoundWindow {
   [[nodiscard]] const CausalBound& get_bound() const { return bound_; }
 
  private:
+  /// `drift` is set for a log that is to be saved.
   void compact_log(ExchangeLog& log, const std::optional<DriftInterval>& drift) const;
   /// Replaces the log by a compacted one that starts at `min_start` or later.
   [[nodiscard]] bool move_window(CounterTime min_start);
