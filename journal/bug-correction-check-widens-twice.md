@@ -1,5 +1,7 @@
 # The check after a correction widened the bound twice, and ended answers in a detour
 
+**Fixed.** In 0.6.0, [the replay](bound-replay.md) replaced the mechanism below.
+
 **Found by:** the model tester of restarts; the lost check by a model developer, by reading.
 
 **Symptom:** The removal of one honest server in a 1.3 ms detour ended the answers, which 0.4.0 kept. A correction with

@@ -1,5 +1,7 @@
 # Changing one or two servers kept a wrong bound, or dropped a right one
 
+**Fixed.** In 0.6.0, [the replay](bound-replay.md) replaced the mechanism below.
+
 **Found by:** the model testers of restarts and of the bound; the third liar by a model developer.
 
 **Symptom:** Behind a detour, the error of a third liar outlasted its removal. Six servers that were replaced two at a

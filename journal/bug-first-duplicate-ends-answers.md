@@ -1,6 +1,6 @@
 # A duplicate reply to one of the first requests ended the answers
 
-**Partly fixed.** No answer is wrong.
+**Fixed** in 0.6.0 by [the replay](bound-replay.md), which removes only that exchange. No answer was wrong.
 
 - **Found by** the third model tester of the core, on the real daemon.
 - **Showed as** 0.55 s without answers, or 5.7 s at 16 s polls, when one of six servers answered the daemon's first request again 2 s later.

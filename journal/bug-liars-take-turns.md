@@ -1,4 +1,6 @@
-# Pairs of liars that took turns outvoted true time (partly open)
+# Pairs of liars that took turns outvoted true time
+
+**A limit** for lies without a visible start. `LiesWithoutAVisibleStartMoveTheBoundUntilTheyEnd` asserts it and the recovery.
 
 - **Found by** the model tester of the cluster record.
 - **Showed as** proved answers up to 171 us outside their bound, with two pairs of servers 360 us ahead in turns of under a second.

@@ -1,5 +1,7 @@
 # A restart at long poll intervals expires the served generation
 
+**Fixed** in 0.6.0 by [the replay](bound-replay.md): the window moves only once a quorum has replied.
+
 **Found by:** `ToleratedLiarTest`, at 16 s polls.
 
 **Symptom:** A restart widened the rate bound from 10 ppm to as much as 130 ppm, so the bound passed 1 ms between polls.

@@ -1,5 +1,7 @@
 # A route that became shorter erased the margin of a visible lie
 
+**Fixed** in 0.6.0: [no margin ends early](bound-replay.md). `LieAsLargeAsAnUnseenOneWayDetourKeepsItsMargin` passes.
+
 - **Found by** the model tester of the bound, on the real daemon with default settings.
 - **Showed as** proved answers up to 87 us outside for 10 s. Two servers lied by 340 us and went silent, two others stepped by 340 us, and their paths then lost 200 us each way.
 - **Cause.** Any fall of the round trip was subtracted from a server's recorded shifts, as if they had been delay.

@@ -1,5 +1,7 @@
 # A shared declaration that is slightly false, or becomes false slowly, gives wrong answers
 
+**A limit.** `SmallFalseDeclarationMissesByAtMostItsErrorUntilItIsCorrected` and `SlowlyFalseDeclarationMissesByAtMostItsErrorUntilItIsRemoved` assert it and the recovery. The [bound without declarations](bound-replay.md) holds regardless.
+
 **Found by** the model developer of the declaration monitor. **Open**, because the inputs equal those of a world inside the fault model.
 
 Two near servers are 20 us away. Four remote ones have 400 us each way, of which 380 us are declared. Their circuit then
