@@ -80,15 +80,15 @@ INSTANTIATE_TEST_SUITE_P(Seeds, ReplayInvariantTest, testing::Range(0, 24));
 
 void expect_result_of_replay(BoundEstimator& estimator) {
   const BoundWindow& window = estimator.get_window().value();
-  const auto replay_log = [&](DeclarationUse use) {
+  const auto replay_log = [&](DeclarationMode use) {
     return CausalBound::replay_log(window.get_log(), window.get_settings(), use)
         .value()
         .get_snapshot();
   };
-  EXPECT_TRUE(estimator.get_snapshot() == replay_log(DeclarationUse::kApplied));
+  EXPECT_TRUE(estimator.get_snapshot() == replay_log(DeclarationMode::kApplied));
   if (const std::optional<Bound> undeclared = estimator.find_undeclared_bound()) {
     EXPECT_TRUE((TimeInterval{undeclared->earliest, undeclared->latest} ==
-                 replay_log(DeclarationUse::kIgnored).value().time));
+                 replay_log(DeclarationMode::kIgnored).value().time));
   }
 }
 

@@ -116,7 +116,7 @@ std::optional<BoundSnapshot> BoundWindow::find_undeclared_snapshot() {
     }
     ExchangeLog closed_log = log_;
     closed_log.open_round = {};
-    undeclared_bound_ = CausalBound::replay_log(closed_log, settings_, DeclarationUse::kIgnored);
+    undeclared_bound_ = CausalBound::replay_log(closed_log, settings_, DeclarationMode::kIgnored);
   } else if (undeclared_bound_ && !undeclared_bound_->add_rounds(
                                       std::span(log_.rounds).subspan(undeclared_round_count_))) {
     undeclared_bound_.reset();

@@ -31,17 +31,17 @@ Exchange remove_declarations(Exchange exchange) {
 }  // namespace
 
 CausalBound::CausalBound(const EstimatorSettings& settings, CounterTime start,
-                         DeclarationUse declaration_use)
+                         DeclarationMode declaration_mode)
     : votes_(settings),
-      declaration_use_(declaration_use),
+      declaration_mode_(declaration_mode),
       integrator_(settings.envelope, start),
       sources_(settings.server_count) {}
 
 std::optional<CausalBound> CausalBound::replay_log(const ExchangeLog& log,
                                                    const EstimatorSettings& settings,
-                                                   DeclarationUse declaration_use) {
-  CausalBound bound(settings, log.start, declaration_use);
-  if (!log.inherited_bounds.empty() && declaration_use == DeclarationUse::kApplied) {
+                                                   DeclarationMode declaration_mode) {
+  CausalBound bound(settings, log.start, declaration_mode);
+  if (!log.inherited_bounds.empty() && declaration_mode == DeclarationMode::kApplied) {
     const BoundSnapshot& snapshot = log.inherited_bounds.front().snapshot;
     bound.time_ = snapshot.time;
     bound.integrator_.reset_drift(snapshot.drift);
@@ -67,7 +67,7 @@ std::optional<CausalBound> CausalBound::replay_log(const ExchangeLog& log,
 void CausalBound::add_exchange(const LoggedExchange& logged) {
   const Exchange& exchange = logged.exchange;
   sources_[exchange.server_index].add_limits(
-      declaration_use_ == DeclarationUse::kApplied
+      declaration_mode_ == DeclarationMode::kApplied
           ? SourceLimits::from_exchange(exchange, logged.min_width, integrator_)
           : SourceLimits::from_exchange(remove_declarations(exchange), {}, integrator_));
 }

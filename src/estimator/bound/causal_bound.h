@@ -13,7 +13,7 @@
 
 namespace curlew {
 
-enum class DeclarationUse : bool { kIgnored, kApplied };
+enum class DeclarationMode : bool { kIgnored, kApplied };
 
 /// Limits on time and drift from an ExchangeLog. They assume nothing about network delay except
 /// that it is positive, or as declared. An object that gets each new input of a log stays equal to
@@ -22,12 +22,12 @@ class CausalBound {
  public:
   /// Has no bound, like the replay of an empty log that starts at `start`.
   CausalBound(const EstimatorSettings& settings, CounterTime start,
-              DeclarationUse declaration_use = DeclarationUse::kApplied);
+              DeclarationMode declaration_mode = DeclarationMode::kApplied);
 
   /// Returns std::nullopt if the log contradicts the fault model.
   [[nodiscard]] static std::optional<CausalBound> replay_log(
       const ExchangeLog& log, const EstimatorSettings& settings,
-      DeclarationUse declaration_use = DeclarationUse::kApplied);
+      DeclarationMode declaration_mode = DeclarationMode::kApplied);
 
   void reset_server(std::size_t server_index) { sources_[server_index] = {}; }
   void add_exchange(const LoggedExchange& logged);
@@ -84,7 +84,7 @@ class CausalBound {
   void update_verdicts(const TimeInterval& hull);
 
   VoteMap votes_;
-  DeclarationUse declaration_use_;
+  DeclarationMode declaration_mode_;
   DriftIntegrator integrator_;
   std::optional<TimeInterval> time_;
   std::vector<SourceLimits> sources_;
