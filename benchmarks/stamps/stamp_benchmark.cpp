@@ -65,7 +65,7 @@ class PublisherProcess {
   }
 }
 
-constexpr auto call_clock_gettime = [] {
+constexpr auto kCallClockGettime = [] {
   timespec time;
   ::clock_gettime(CLOCK_REALTIME, &time);
 };
@@ -124,7 +124,7 @@ void compare_single_thread(const Clock& clock, curlew_clock* c_clock, const Cloc
   loops.emplace_back("unordered counter read",
                      make_timed_loop([&] { use_values(clock.read_counter_unordered()); }));
   loops.emplace_back("ordered counter read", make_timed_loop(read_ordered_counter));
-  loops.emplace_back("clock_gettime", make_timed_loop(call_clock_gettime));
+  loops.emplace_back("clock_gettime", make_timed_loop(kCallClockGettime));
   loops.emplace_back("Clock::now", make_timed_loop([&] { take_stamp(clock); }));
   loops.emplace_back("curlew_now", make_timed_loop([&] { curlew_now(c_clock, stamps.data()); }));
   loops.emplace_back("Clock::read", make_timed_loop([&] { use_values(clock.read().time_ns); }));
@@ -176,7 +176,7 @@ void compare_appends(const Clock& clock, const curlew_clock* c_clock) {
       return time_ns;
     });
   };
-  add_loop("clock_gettime", call_clock_gettime);
+  add_loop("clock_gettime", kCallClockGettime);
   add_loop("append_event", [&] { writer.append_event(clock, ++event_id); });
   add_loop("curlew_append_event", [&] { curlew_append_event(c_writer, c_clock, ++event_id); });
   add_loop("append_event, unordered",

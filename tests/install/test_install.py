@@ -173,7 +173,8 @@ def test_python_package_is_recompiled_after_a_header_changes(tmp_path: Path) -> 
     client_directory = tmp_path / "src/client"
     client_directory.mkdir(parents=True)
     (client_directory / "library.cpp").write_text('#include "library.h"\n')
-    (client_directory / "exported_symbols.map").write_text("{ local: *; };")
+    (tmp_path / "src/stamp_writer").mkdir()
+    (tmp_path / "src/stamp_writer/exported_symbols.map").write_text("{ local: *; };")
     (tmp_path / "python").mkdir()
     shutil.copy(SOURCE_DIRECTORY / "python/setup.py", tmp_path / "python")
     for text in ("first header", "second header"):

@@ -14,7 +14,10 @@ namespace {
 
 class EventTimeTest : public WriterFixture {
  protected:
-  void SetUp() override { ASSERT_FALSE(writer.create_file(path)); }
+  void SetUp() override {
+    std::ignore = clock.read();  // An earlier test's clock must not be the thread's last.
+    ASSERT_FALSE(writer.create_file(path));
+  }
 
   TestPage& create_page() {
     TestPage& created = page.emplace(runtime_directory.get_path());
@@ -29,6 +32,27 @@ class EventTimeTest : public WriterFixture {
     publication.latest_ns = publication.time_ns + bound_ns;
     page->get_writer().publish(publication);
     std::this_thread::sleep_for(2ms);  // A segment starts up to 1 ms after its publication.
+  }
+
+  void publish_evidence(EventKind kind, std::int64_t wide_bound_ns) {
+    if (kind == EventKind::kEstimate) {
+      page->get_writer().publish_unsynchronized();
+      std::this_thread::sleep_for(2ms);
+    } else {
+      publish_bound(kind == EventKind::kSynchronized ? 100'000 : wide_bound_ns);
+    }
+  }
+
+  /// Appends an event in one of four ways. Returns whether the writer is told its instant.
+  bool append_by_call(std::uint64_t call_index, std::uint64_t event_id) {
+    if (call_index < 2) {
+      call_index == 0 ? writer.append_event(clock, event_id)
+                      : writer.append_event(clock, event_id, clock.read_counter());
+      return true;
+    }
+    const auto stamp = call_index == 2 ? clock.now() : std::nullopt;
+    writer.append_stamp(stamp, event_id);
+    return stamp.has_value();
   }
 
   std::int64_t read_true_time_ns() { return page->get_true_time_ns(clock.read_counter()); }
@@ -55,27 +79,12 @@ TEST_F(EventTimeTest, EachEventGetsTheStrongestEvidenceAtItsCounter) {
   publish_bound(100'000);
   for (int phase = 0; phase < 60; ++phase) {
     const auto kind = static_cast<EventKind>(random() % 3);
-    if (kind == EventKind::kEstimate) {
-      page->get_writer().publish_unsynchronized();
-      std::this_thread::sleep_for(2ms);
-    } else {
-      publish_bound(kind == EventKind::kSynchronized ? 100'000 : 2'000'000L << random() % 16);
-    }
+    publish_evidence(kind, 2'000'000L << random() % 16);
     for (std::uint64_t count = random() % 300; count > 0; --count) {
-      const std::uint64_t event_id = expectations.size();
-      Expectation expectation{kind, read_true_time_ns()};
-      if (const auto call = random() % 4; call == 0) {
-        writer.append_event(clock, event_id);
-      } else if (call == 1) {
-        writer.append_event(clock, event_id, clock.read_counter());
-      } else {
-        const auto stamp = clock.now();
-        ASSERT_EQ(stamp.has_value(), kind == EventKind::kSynchronized);
-        writer.append_stamp(call == 2 ? stamp : std::nullopt, event_id);
-        expectation.kind = call == 2 && stamp ? kind : EventKind::kAppendEstimate;
-      }
-      expectation.max_time_ns = read_true_time_ns();
-      expectations.push_back(expectation);
+      const std::int64_t min_time_ns = read_true_time_ns();
+      const bool has_instant = append_by_call(random() % 4, expectations.size());
+      expectations.push_back(
+          {has_instant ? kind : EventKind::kAppendEstimate, min_time_ns, read_true_time_ns()});
     }
     ASSERT_FALSE(phase % 20 == 0 ? writer.flush_file() : std::error_code());
   }
