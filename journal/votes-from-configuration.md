@@ -29,6 +29,8 @@ the estimate had counted as removed. `VoteInvariantsTest` checks the invariant a
   whole window: `RestartWithExchangedNames` had 1,426 unanswered reads, against none. A name that leaves its machine to one that
   was polling another now releases its destinations. That joins nothing that was not separate before.
 - The first exemption asked whether the *new* address had a vote. It missed a shift in which the last name moves to an unknown machine.
+- Destinations first lasted 12 minutes, and a server lost its state at their expiry only in holdover. The window can also stall
+  while replies arrive, so the state now ends whenever it has exchanges of the other vote, and the lifetime is the window's length.
 - A redirect's failover toggled between two addresses at each retry, because the new target inherited the old one's silence.
 
 ## Costs and limits

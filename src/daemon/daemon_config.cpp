@@ -60,7 +60,7 @@ bool has_unbracketed_port(const std::string& text) {
     return false;
   }
   const Result<SocketAddress> prefix =
-      parse_socket_address("[" + text.substr(0, text.rfind(':')) + "]", 0);
+      parse_socket_address(fmt::format("[{}]", text.substr(0, text.rfind(':'))), 0);
   const auto port = parse_integer<std::uint16_t>(text.substr(text.rfind(':') + 1));
   return !parse_socket_address(text, 0) ||
          (prefix && port && (port == kNtpPort || port == kNtsKeyPort || prefix->is_loopback()));

@@ -15,6 +15,7 @@ void visit_tagged_fields(MaybeConst<Destination> auto& destination, auto&& visit
   visitor(1, destination.address);
   visitor(2, destination.is_redirect);
   visitor(3, destination.last_exchange);
+  visitor(4, destination.is_in_state);
 }
 
 void visit_tagged_fields(MaybeConst<SavedServer> auto& server, auto&& visitor) {

@@ -4,15 +4,10 @@
 #include <iterator>
 #include <utility>
 
+#include "estimator/bound/bound_window.h"
 #include "host/host_state.h"
 
 namespace curlew {
-namespace {
-
-/// Covers the bound's window at the longest poll interval.
-constexpr Duration kDestinationLifetime = std::chrono::minutes{12};
-
-}  // namespace
 
 StateIndexes Host::State::assign_servers() {
   std::vector<ServerIdentity> configured_servers;
@@ -40,11 +35,13 @@ void Host::State::change_identity(const auto& change) {
 }
 
 void Host::State::expire_destinations(CounterTime now) {
-  if (identities.has_expired_destination(now, kDestinationLifetime)) {
-    const std::optional<Estimate>& estimate = timekeeper.get_published_estimate();
-    const bool is_in_holdover = !estimate || estimate->bound.fresh_until < now;
-    change_identity(
-        [&] { return identities.expire_destinations(now, kDestinationLifetime, is_in_holdover); });
+  Duration poll_interval{};
+  for (std::size_t index = 0; index < servers.get_server_count(); ++index) {
+    poll_interval = std::max(poll_interval, get_poll_interval(index));
+  }
+  const Duration window = compute_window_length(settings.envelope, poll_interval);
+  if (identities.has_expired_destination(now, window)) {
+    change_identity([&] { return identities.expire_destinations(now, window); });
   }
 }
 

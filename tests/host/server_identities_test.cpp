@@ -97,22 +97,32 @@ TEST(ServerIdentitiesTest, NamesOfAMachineWithManyAddressesHaveOneVote) {
 }
 
 TEST(ServerIdentitiesTest, FormerDestinationSharesAVoteUntilItLeavesTheWindow) {
-  for (const bool is_in_holdover : {false, true}) {
-    ServerIdentities identities = make_identities(make_resolved_servers({{"old"}, {"old"}, {"b"}}));
-    poll_servers(identities);
-    EXPECT_EQ(set_lookup(identities, 0, {{"new"}}), (StateIndexes{std::nullopt, 0, 2}));
-    EXPECT_EQ(get_polled_addresses(identities), (Addresses{"new", "old", "b"}));
-    EXPECT_EQ(identities.get_votes(), (VoteTable{{0, 0, 1}, 1}));
-    EXPECT_EQ(identities.describe_overlap(),
-              "1 shares a vote with 0, because both recently led to old");
-    poll_servers(identities, kTestWindow);
-    EXPECT_FALSE(identities.has_expired_destination(CounterTime{kTestWindow}, kTestWindow));
-    const StateIndexes state_indexes =
-        identities.expire_destinations(CounterTime{kTestWindow + 1s}, kTestWindow, is_in_holdover);
-    EXPECT_EQ(state_indexes[0].has_value(), !is_in_holdover);
-    EXPECT_EQ(identities.get_votes(), (VoteTable{{0, 1, 2}, 1}));
-    EXPECT_EQ(identities.describe_overlap(), "");
-  }
+  ServerIdentities identities = make_identities(make_resolved_servers({{"old"}, {"old"}, {"b"}}));
+  poll_servers(identities);
+  EXPECT_EQ(set_lookup(identities, 0, {{"new"}}), (StateIndexes{std::nullopt, 0, 2}));
+  EXPECT_EQ(get_polled_addresses(identities), (Addresses{"new", "old", "b"}));
+  EXPECT_EQ(identities.get_votes(), (VoteTable{{0, 0, 1}, 1}));
+  EXPECT_EQ(identities.describe_overlap(),
+            "1 shares a vote with 0, because both recently led to old");
+  poll_servers(identities, kTestWindow);
+  EXPECT_FALSE(identities.has_expired_destination(CounterTime{kTestWindow}, kTestWindow));
+  EXPECT_EQ(identities.expire_destinations(CounterTime{kTestWindow + 1s}, kTestWindow),
+            (StateIndexes{0, 1, 2}));
+  EXPECT_EQ(identities.get_votes(), (VoteTable{{0, 1, 2}, 1}));
+  EXPECT_EQ(identities.describe_overlap(), "");
+}
+
+TEST(ServerIdentitiesTest, StateWithExchangesOfAnotherVoteEndsWhenTheVotesSeparate) {
+  ServerIdentities identities = make_identities(make_resolved_servers({{"a", "b"}, {"c"}, {"d"}}));
+  poll_servers(identities);
+  std::ignore = identities.select_next_address(0);
+  poll_servers(identities);
+  std::ignore = identities.set_lookups(std::vector<LookupResult>{{{"b"}}, {{"a"}}, {}});
+  EXPECT_EQ(identities.get_votes(), (VoteTable{{0, 0, 1}, 1}));
+  poll_servers(identities, kTestWindow);
+  EXPECT_EQ(identities.expire_destinations(CounterTime{kTestWindow + 1s}, kTestWindow),
+            (StateIndexes{std::nullopt, 1, 2}));
+  EXPECT_EQ(identities.get_votes(), (VoteTable{{0, 1, 2}, 1}));
 }
 
 TEST(ServerIdentitiesTest, EntryThatPollsAMachineKeepsItWhenAnEarlierNameMovesThere) {
@@ -141,8 +151,7 @@ TEST(ServerIdentitiesTest, VotesReturnWithinTheWindowAfterAnyErrorWithKnownAddre
         std::ignore = set_lookup(identities, index, {correct[index]});
       }
       poll_servers(identities, kTestWindow);
-      std::ignore =
-          identities.expire_destinations(CounterTime{kTestWindow + 1s}, kTestWindow, false);
+      std::ignore = identities.expire_destinations(CounterTime{kTestWindow + 1s}, kTestWindow);
       ASSERT_EQ(identities.get_votes(), (VoteTable{{0, 1, 2}, 1})) << error;
     }
   }

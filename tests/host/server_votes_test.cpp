@@ -113,7 +113,7 @@ TEST_F(ServerVotesTest, NamesThatLeaveOneAddressInTurnSeparateAfterTheBoundsWind
     host->set_server_lookup(index, {{fmt::format("{}.0", index)}}, read_counter());
   }
   EXPECT_EQ(get_status().vote_count, 1U);
-  run_for(12min + 15s);
+  run_for(3min + 15s);
   EXPECT_TRUE(read_clock().has_time());
   EXPECT_EQ(get_status().vote_count, 6U);
 }
@@ -222,12 +222,12 @@ TEST_F(ServerVotesTest, RenumberedLiarHasOneVoteForTheBoundsWindow) {
   settings.servers[0].lookup = {{"0.1"}};
   start_host();
   machines[0].server_error = 5ms;
-  run_for(5min);
+  run_for(100s);
   EXPECT_GT(get_status().servers[1].exchange_count, 0U);
   EXPECT_THAT(get_status().servers[1].reason, testing::HasSubstr("recently led to 0.0"));
 
   machines[0].server_error = 0ms;
-  run_for(8min);
+  run_for(30s);
   EXPECT_EQ(get_status().vote_count, 3U);
   EXPECT_FALSE(is_alarm_active(AlarmKind::kDuplicateServer));
 }
@@ -346,7 +346,8 @@ class LateDuplicateTest : public ServerVotesTest,
 
 INSTANTIATE_TEST_SUITE_P(
     Lookups, LateDuplicateTest,
-    testing::Combine(testing::Values(LookupResult{{"0.1", "0.0"}}, LookupResult{{"0.1"}, {"0.0"}},
+    testing::Combine(testing::Values(LookupResult{{"0.1", "0.0"}}, LookupResult{{"0.0"}},
+                                     LookupResult{{"0.1"}, {"0.0"}},
                                      LookupResult{{"0.1"}, {"0.1", "0.0", "2.0", "3.0"}}),
                      testing::Bool()),
     [](const auto& parameter) { return std::to_string(parameter.index); });

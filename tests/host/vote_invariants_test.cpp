@@ -99,7 +99,7 @@ class VoteInvariantsTest : public testing::TestWithParam<unsigned> {
     } else if (kind < 9) {
       move_states(identities.select_next_address(index));
     } else if (kind < 12) {
-      move_states(identities.expire_destinations(now, kWindow, false));
+      move_states(identities.expire_destinations(now, kWindow));
     } else if (!server.is_duplicate && !server.address.empty()) {
       identities.record_exchange(index, now);
       states[index].path = server.source_address + ">" + server.address;
@@ -154,7 +154,7 @@ class VoteInvariantsTest : public testing::TestWithParam<unsigned> {
       lookups.push_back({{std::to_string(index)}});
     }
     std::ignore = recovered.set_lookups(lookups);
-    std::ignore = recovered.expire_destinations(now + kWindow + 1s, kWindow, false);
+    std::ignore = recovered.expire_destinations(now + kWindow + 1s, kWindow);
     EXPECT_EQ(recovered.get_votes().vote_indexes, find_configured_votes(configuration));
     EXPECT_EQ(recovered.describe_overlap(), "");
   }

@@ -85,6 +85,7 @@ void merge_destination(std::vector<Destination>& destinations, const Destination
     destinations.insert(destinations.begin(), destination);
   } else {
     match->last_exchange = std::max(match->last_exchange, destination.last_exchange);
+    match->is_in_state = destination.is_in_state;
   }
 }
 
@@ -92,6 +93,11 @@ void merge_destination(std::vector<Destination>& destinations, const Destination
 StateIndexes assign_paths(std::span<ServerIdentity> servers,
                           std::span<const ServerIdentity> previous) {
   StateIndexes state_indexes(servers.size());
+  for (ServerIdentity& server : servers) {
+    for (Destination& destination : server.destinations) {
+      destination.is_in_state = false;
+    }
+  }
   const auto take_path = [&](std::size_t index, const std::string& address) {
     ServerIdentity& server = servers[index];
     // The exchanges of a redirected server are not those of the machine at its path.
@@ -175,17 +181,20 @@ bool ServerIdentities::has_expired_destination(CounterTime now, Duration window)
   });
 }
 
-StateIndexes ServerIdentities::expire_destinations(CounterTime now, Duration window,
-                                                   bool is_in_holdover) {
+StateIndexes ServerIdentities::expire_destinations(CounterTime now, Duration window) {
   const ServerMask joined_servers = find_joined_servers();
   for (std::size_t index = 0; index < servers_.size(); ++index) {
     ServerIdentity& server = servers_[index];
-    const std::size_t expired_count = std::erase_if(
-        server.destinations,
-        [=](const Destination& destination) { return is_expired(destination, now, window); });
-    if (expired_count != 0 && joined_servers[index] && is_in_holdover) {
-      server.path_address.clear();
+    for (const Destination& destination : server.destinations) {
+      if (is_expired(destination, now, window) && destination.is_in_state &&
+          joined_servers[index] && !server.lookup.has_address(destination.address) &&
+          destination.address != server.get_destination()) {
+        server.path_address.clear();
+      }
     }
+    std::erase_if(server.destinations, [=](const Destination& destination) {
+      return is_expired(destination, now, window);
+    });
   }
   return apply_servers(servers_);
 }

@@ -43,10 +43,10 @@ class ServerIdentities {
 
   /// Returns whether a destination's last exchange is more than `window` away from `now`.
   [[nodiscard]] bool has_expired_destination(CounterTime now, Duration window) const;
-  /// Forgets those destinations. In holdover the estimator still has their exchanges, so a server
-  /// whose vote they had joined to another then loses its state.
-  [[nodiscard]] StateIndexes expire_destinations(CounterTime now, Duration window,
-                                                 bool is_in_holdover);
+  /// Forgets those destinations. In holdover the estimator keeps older exchanges, so a server loses
+  /// its state if that has such exchanges with a former address, which may have joined its vote to
+  /// another.
+  [[nodiscard]] StateIndexes expire_destinations(CounterTime now, Duration window);
 
   /// Returns why a server lacks its configured vote, or an empty string if none does.
   [[nodiscard]] std::string describe_overlap() const;

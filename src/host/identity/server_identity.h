@@ -46,6 +46,8 @@ struct Destination {
   /// Whether a key server selected it. That server may lie, whereas the resolver is trusted.
   bool is_redirect = false;
   CounterTime last_exchange;
+  /// Whether the estimator's state at this server's index may include those exchanges.
+  bool is_in_state = true;
 
   bool operator==(const Destination&) const = default;
 };
