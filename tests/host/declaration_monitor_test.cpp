@@ -260,6 +260,35 @@ TEST_F(DeclaredRouteTest, SmallFalseDeclarationMissesByAtMostItsErrorUntilItIsCo
   EXPECT_EQ(unanswered_probe_count, 0);
 }
 
+class UndeclaredBoundTest : public DeclaredRouteTest {
+ protected:
+  [[nodiscard]] bool needs_undeclared_bound() const override { return true; }
+
+  void handle_undeclared_bound(const std::optional<UndeclaredBound>& bound) override {
+    ASSERT_TRUE(bound);
+    EXPECT_EQ(bound->counter, read_counter());
+    EXPECT_LE(bound->earliest, get_utc());
+    EXPECT_GE(bound->latest, get_utc());
+    EXPECT_LE(bound->min_rate.ppb, kTrueRatePpb);
+    EXPECT_GE(bound->max_rate.ppb, kTrueRatePpb);
+    width = bound->latest - bound->earliest;
+  }
+
+  Duration width{};
+};
+
+TEST_F(UndeclaredBoundTest, HoldsTrueTimeWhileAFalseDeclarationMakesAnswersWrong) {
+  set_delays(2, 350us, 450us);
+  expected_error.reset();
+  synchronize_host();
+  kill_host();
+  start_host();
+  run_for(5min);
+  EXPECT_GT(measure_miss(read_clock(), get_utc()), 0us);
+  // The third shortest round trip is 800 us.
+  EXPECT_NEAR(to_microseconds(width), 850, 50);
+}
+
 // A limit: the packets are those of two near liars and a counter that gains 1 ppm.
 TEST_F(DeclaredRouteTest, SlowlyFalseDeclarationMissesByAtMostItsErrorUntilItIsRemoved) {
   synchronize_host();

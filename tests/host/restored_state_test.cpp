@@ -81,6 +81,10 @@ TEST_F(RestoredStateTest, Version5CalibrationResumesTheBoundInItsBoot) {
   expect_resumed_bound("host/fixtures/calibration-v5-shifted-server", 5);
 }
 
+TEST_F(RestoredStateTest, Version6CalibrationResumesTheBoundInItsBoot) {
+  expect_resumed_bound("host/fixtures/calibration-v6-shifted-server", 6);
+}
+
 void expect_complete_estimator_state(const std::string& fixture_name) {
   SCOPED_TRACE(fixture_name);
   const Calibration saved = decode_calibration(read_fixture(fixture_name)).value();
@@ -103,6 +107,10 @@ TEST_F(RestoredStateTest, Version4EstimatorStateIsReadToItsEnd) {
 
 TEST_F(RestoredStateTest, Version5EstimatorStateIsReadToItsEnd) {
   expect_complete_estimator_state("host/fixtures/calibration-v5-shifted-server");
+}
+
+TEST_F(RestoredStateTest, Version6EstimatorStateIsReadToItsEnd) {
+  expect_complete_estimator_state("host/fixtures/calibration-v6-shifted-server");
 }
 
 // In this fixture, the first server stepped by 150 us at 90 s of a run of 120 s.

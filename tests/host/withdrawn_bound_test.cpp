@@ -81,6 +81,7 @@ TEST_P(CorrectedSettingsTest, MoreServersOutvoteTwoLiars) {
   serve_wrong_time();
   settings = full_settings;
   expect_correction_without_gap();
+  EXPECT_LT(abs(UnixTime{Duration{read_clock().time_ns}} - get_utc()), 50us);
 }
 
 TEST_P(CorrectedSettingsTest, ThreeLiarsAreReplacedUnderTheSameNames) {
@@ -90,6 +91,7 @@ TEST_P(CorrectedSettingsTest, ThreeLiarsAreReplacedUnderTheSameNames) {
   set_server_errors(3, 0s);
   set_one_way_delay(500us);
   expect_correction_without_gap();
+  EXPECT_LT(abs(UnixTime{Duration{read_clock().time_ns}} - get_utc()), 50us);
 }
 
 TEST_P(CorrectedSettingsTest, BoundOfReplacedServersIsNotPublishedOnANewPage) {
