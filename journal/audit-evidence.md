@@ -13,6 +13,9 @@
 `RandomRetentionTest` checks it on 60 random histories of steps, freezes, reboots, outages and disproofs. After each expiry, every remaining answer has exactly the same
 doubts, and the archive beside the thinned directory gives the same report, byte for byte. `RandomDeclarationsTest` thins after every block of 200 more.
 
+A search of 900 seeds found two that differed. An expired block had the run's longest fresh interval, which dates a contradiction, so that block now stays. And missing blocks in an outage
+counted as a restart, which extended later declarations backward.
+
 ## Options
 
 Only the bold ones were built; the others were rejected by argument.

@@ -28,7 +28,7 @@ ContradictionFinder::ContradictionFinder(std::vector<LegacyCheckpoint> checkpoin
                                          ExternalEvidence external_evidence)
     : checkpoints_(std::move(checkpoints)), external_evidence_(std::move(external_evidence)) {
   for (const LegacyCheckpoint& checkpoint : checkpoints_) {
-    for (const DeclarationUse& use : checkpoint.declaration_uses) {
+    for (const RecordedUse& use : checkpoint.declaration_uses) {
       declaration_tracker_.restore_use(use);
     }
   }
@@ -75,7 +75,7 @@ void ContradictionFinder::finish_history() {
 HostEvidence ContradictionFinder::make_evidence() const {
   HostEvidence evidence{closed_steps_, tenure_tracker_.get_tenures(),
                         declaration_tracker_.get_disproofs(), declaration_tracker_.get_uses()};
-  std::erase_if(evidence.uses, std::mem_fn(&DeclarationUse::is_disproved));
+  std::erase_if(evidence.uses, std::mem_fn(&RecordedUse::is_disproved));
   return evidence;
 }
 

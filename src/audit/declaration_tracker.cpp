@@ -22,7 +22,13 @@ bool is_same_declaration(const ServerRecord& left, const ServerRecord& right) {
   return left.declarations.min_delays == right.declarations.min_delays && is_same_path(left, right);
 }
 
-bool is_any_use(const DeclarationUse& /*use*/) { return true; }
+DeclarationDisproof make_disproof(const ServerRecord& server) {
+  return {server.name,
+          server.address.empty() ? std::vector<std::string>{} : std::vector{server.address},
+          get_declared_round_trip(server), server.min_round_trip};
+}
+
+bool is_any_use(const RecordedUse& /*use*/) { return true; }
 
 /// The margin covers the error of the counter's frequency.
 bool is_below_declaration(std::optional<Duration> round_trip, const ServerRecord& server) {
@@ -67,11 +73,7 @@ std::vector<Period> DeclarationTracker::add_block(const HistoryBlock& block,
     if (server.is_declaration_disproved) {
       disproved_servers_.push_back(server);
       if (block_count_ == 1) {
-        mark_uses(
-            {server.name,
-             server.address.empty() ? std::vector<std::string>{} : std::vector{server.address},
-             get_declared_round_trip(server), server.min_round_trip},
-            is_any_use, overlaps);
+        mark_uses(make_disproof(server), is_any_use, overlaps);
       }
       if ((block_count_ == 1 && !follows_lost_blocks_) ||
           std::ranges::any_of(previous_servers, is_same)) {
@@ -94,7 +96,7 @@ std::vector<Period> DeclarationTracker::add_block(const HistoryBlock& block,
 std::size_t DeclarationTracker::record_use(const ServerRecord& server, const HistoryBlock& block,
                                            const Period& period) {
   const std::uint32_t liar_count = block.declarations->tolerated_liar_count;
-  auto use = std::find_if(uses_.rbegin(), uses_.rend(), [&](const DeclarationUse& candidate) {
+  auto use = std::find_if(uses_.rbegin(), uses_.rend(), [&](const RecordedUse& candidate) {
     return candidate.last_block_number == block_count_ - 1 && candidate.liar_count == liar_count &&
            candidate.server.group == server.group && is_same_declaration(candidate.server, server);
   });
@@ -120,7 +122,7 @@ std::size_t DeclarationTracker::record_use(const ServerRecord& server, const His
 
 std::size_t DeclarationTracker::find_vote(const ServerRecord& server,
                                           std::span<const ServerRecord> current_servers) const {
-  const auto earlier = std::find_if(uses_.rbegin(), uses_.rend(), [&](const DeclarationUse& use) {
+  const auto earlier = std::find_if(uses_.rbegin(), uses_.rend(), [&](const RecordedUse& use) {
     const auto has_path = [&use](const ServerRecord& other) {
       return is_same_path(use.server, other);
     };
@@ -135,7 +137,7 @@ std::size_t DeclarationTracker::find_vote(const ServerRecord& server,
 bool DeclarationTracker::check_interrupted_use(InterruptedUse& interrupted,
                                                const HistoryBlock& block, const Period& period,
                                                std::vector<Period>& overlaps) {
-  const DeclarationUse& use = uses_[interrupted.use_index];
+  const RecordedUse& use = uses_[interrupted.use_index];
   const auto keeps_declaration = [&use](const ServerRecord& candidate) {
     const MinDelays& delays = candidate.declarations.min_delays;
     return is_same_path(candidate, use.server) &&
@@ -170,7 +172,7 @@ bool DeclarationTracker::check_interrupted_use(InterruptedUse& interrupted,
 DeclarationDisproof DeclarationTracker::add_disproof(std::size_t use_index,
                                                      std::optional<Duration> round_trip,
                                                      std::vector<Period>& overlaps) {
-  const DeclarationUse& use = uses_[use_index];
+  const RecordedUse& use = uses_[use_index];
   DeclarationDisproof disproof{use.server.name, use.addresses, get_declared_round_trip(use.server),
                                round_trip, last_block_end_};
   mark_uses(disproof, is_any_use, overlaps);
@@ -180,14 +182,14 @@ DeclarationDisproof DeclarationTracker::add_disproof(std::size_t use_index,
 std::vector<Period> DeclarationTracker::apply_disproof(const DeclarationDisproof& disproof) {
   std::vector<Period> overlaps;
   mark_uses(
-      disproof, [&](const DeclarationUse& use) { return use.period.begin <= disproof.time; },
+      disproof, [&](const RecordedUse& use) { return use.period.begin <= disproof.time; },
       overlaps);
   return overlaps;
 }
 
 std::vector<Period> DeclarationTracker::apply_external_disproof(
     const DeclarationDisproof& disproof) {
-  const auto is_in_scope = [&disproof](const DeclarationUse& use) {
+  const auto is_in_scope = [&disproof](const RecordedUse& use) {
     return use.period.begin <= disproof.time &&
            get_declared_round_trip(use.server) == disproof.declared_round_trip;
   };
@@ -196,16 +198,16 @@ std::vector<Period> DeclarationTracker::apply_external_disproof(
   return overlaps;
 }
 
-void DeclarationTracker::restore_use(DeclarationUse use) {
+void DeclarationTracker::restore_use(RecordedUse use) {
   use.vote_index = find_vote(use.server, {});
   uses_.push_back(std::move(use));
 }
 
 void DeclarationTracker::mark_uses(const DeclarationDisproof& disproof,
-                                   const std::function<bool(const DeclarationUse&)>& is_in_scope,
+                                   const std::function<bool(const RecordedUse&)>& is_in_scope,
                                    std::vector<Period>& overlaps) {
   const std::vector<std::string>& addresses = disproof.addresses;
-  for (DeclarationUse& use : uses_) {
+  for (RecordedUse& use : uses_) {
     // A name that an operator has given to another address has another path.
     const bool has_same_path =
         addresses.empty() || use.addresses.empty()

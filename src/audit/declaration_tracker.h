@@ -23,7 +23,7 @@ struct DeclarationDisproof {
 };
 
 /// Consecutive blocks with one declaration.
-struct DeclarationUse {
+struct RecordedUse {
   /// A checkpoint stores only its name and its declared delays.
   ServerRecord server;
   Period period;
@@ -64,9 +64,9 @@ class DeclarationTracker {
 
   /// Returns those that the host measured.
   [[nodiscard]] const std::vector<DeclarationDisproof>& get_disproofs() const { return disproofs_; }
-  [[nodiscard]] const std::vector<DeclarationUse>& get_uses() const { return uses_; }
+  [[nodiscard]] const std::vector<RecordedUse>& get_uses() const { return uses_; }
   /// Adds a use of a checkpoint. Call before the first block.
-  void restore_use(DeclarationUse use);
+  void restore_use(RecordedUse use);
 
   /// Call before the first block if it follows lost blocks, which may have ended with a disproof.
   void mark_lost_blocks() { follows_lost_blocks_ = true; }
@@ -94,7 +94,7 @@ class DeclarationTracker {
                                    std::vector<Period>& overlaps);
   /// Applies `disproof` to the uses for which `is_in_scope` returns true.
   void mark_uses(const DeclarationDisproof& disproof,
-                 const std::function<bool(const DeclarationUse&)>& is_in_scope,
+                 const std::function<bool(const RecordedUse&)>& is_in_scope,
                  std::vector<Period>& overlaps);
   void find_overlaps(const Period& period, std::size_t liar_count,
                      std::vector<Period>& overlaps) const;
@@ -105,7 +105,7 @@ class DeclarationTracker {
   CounterTicks last_end_counter_ = 0;
   UnixTime last_block_end_;
   std::vector<DeclarationDisproof> disproofs_;
-  std::vector<DeclarationUse> uses_;
+  std::vector<RecordedUse> uses_;
   std::vector<InterruptedUse> interrupted_uses_;
   /// Those of the last block.
   std::vector<std::size_t> trusted_use_indexes_;

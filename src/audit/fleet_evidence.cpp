@@ -86,7 +86,7 @@ ExternalEvidence FleetEvidence::find_external_evidence(const HostEvidence& host)
       }
     }
   }
-  for (const DeclarationUse& use : host.uses) {
+  for (const RecordedUse& use : host.uses) {
     const Duration round_trip = get_declared_round_trip(use.server);
     for (const std::string& address : use.addresses) {
       if (const auto entry = disproof_times_.find({address, round_trip});

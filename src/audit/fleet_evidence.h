@@ -51,7 +51,7 @@ struct HostEvidence {
   /// Only those that the host measured.
   std::vector<DeclarationDisproof> disproofs;
   /// Only those that it has not disproved.
-  std::vector<DeclarationUse> uses;
+  std::vector<RecordedUse> uses;
 };
 
 /// What other histories show about one host.

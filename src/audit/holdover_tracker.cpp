@@ -12,7 +12,10 @@ void HoldoverTracker::start_block(const HistoryBlock& block, BlockTransition tra
   if (!restart_counter_) {
     recovery_begin_.reset();
   }
-  if (transition != BlockTransition::kContinuation) {
+  // After missing blocks, only a restarted daemon has answers from before its first status.
+  if (transition != BlockTransition::kContinuation &&
+      (transition != BlockTransition::kOmission || block.statuses.empty() ||
+       block.statuses.front().counter > block.get_begin_counter())) {
     restart_counter_ = kUnknownCounter;
   }
   if (restart_counter_ == kUnknownCounter && !block.servers.empty()) {

@@ -45,7 +45,7 @@ void decode_field(DeclarationDisproof& disproof, CheckpointDecoder& decoder) {
           disproof.round_trip, disproof.time);
 }
 
-void decode_field(DeclarationUse& use, CheckpointDecoder& decoder) {
+void decode_field(RecordedUse& use, CheckpointDecoder& decoder) {
   MinDelays& delays = use.server.declarations.min_delays;
   decoder(use.server.name, use.addresses, delays.forward, delays.reverse, use.period,
           use.liar_count);

@@ -22,7 +22,7 @@ struct LegacyCheckpoint {
   std::vector<std::pair<FailureCause, Period>> contradicted_periods;
   std::vector<DeclarationDisproof> disproofs;
   /// The uses on which later answers can rest.
-  std::vector<DeclarationUse> declaration_uses;
+  std::vector<RecordedUse> declaration_uses;
   /// The start of the open holdover of the run `run_key`, or else the time of its last quorum.
   std::optional<UnixTime> holdover_begin;
 };

@@ -13,8 +13,16 @@ constexpr CounterTicks kWindowSeconds = 40;
 constexpr CounterTicks kContradictionWindowSeconds = 240;
 
 /// Returns a bit for each property whose last block dates a later contradiction or a holdover.
-unsigned find_reference_properties(const HistoryBlock& block) {
-  enum : std::uint8_t { kAny = 1, kSample = 2, kAnswer = 4, kFresh = 8, kProved = 16 };
+/// Raises `max_fresh_ticks`, the longest that an exchange has counted as fresh.
+unsigned find_reference_properties(const HistoryBlock& block, CounterTicks& max_fresh_ticks) {
+  enum : std::uint8_t {
+    kAny = 1,
+    kSample = 2,
+    kAnswer = 4,
+    kFresh = 8,
+    kProved = 16,
+    kFreshest = 32
+  };
   unsigned mask = kAny | (block.clock_samples.empty() ? 0 : kSample);
   for (const ServedSpan& span : block.spans) {
     const Segment& segment = span.segment;
@@ -23,6 +31,10 @@ unsigned find_reference_properties(const HistoryBlock& block) {
                            span.begin_counter == segment.start_counter;
     mask |=
         (span.has_answers() ? kAnswer : 0) | (is_fresh ? kFresh : 0) | (is_proved ? kProved : 0);
+    if (is_fresh && segment.fresh_ticks > max_fresh_ticks) {
+      max_fresh_ticks = segment.fresh_ticks;
+      mask |= kFreshest;
+    }
   }
   return mask;
 }
@@ -48,9 +60,10 @@ void EvidenceFilter::add_block(const HistoryBlock& block, ByteView bytes) {
   const bool starts_run = !previous_block_ || !block.is_in_run_of(*previous_block_);
   if (starts_run) {
     last_answering_segment_ = {};
-    window_end_counter_ = deferred_window_ticks_ = 0;
+    max_fresh_ticks_ = window_end_counter_ = deferred_window_ticks_ = 0;
   }
   const bool has_step = check_answers(block);
+  const unsigned property_mask = find_reference_properties(block, max_fresh_ticks_);
   CounterTicks window_ticks = 0;
   if (starts_run || has_step || !block.alarms.empty() ||
       block.follows_restart(previous_block_->end_counter) ||
@@ -72,7 +85,6 @@ void EvidenceFilter::add_block(const HistoryBlock& block, ByteView bytes) {
     flush_references();
     keep_block_(bytes);
   } else {
-    const unsigned property_mask = find_reference_properties(block);
     std::erase_if(references_, [property_mask](ReferenceBlock& reference) {
       return (reference.property_mask &= ~property_mask) == 0;
     });

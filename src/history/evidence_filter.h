@@ -38,6 +38,7 @@ class EvidenceFilter {
   std::vector<ReferenceBlock> references_;
   // The current run of the counter.
   Segment last_answering_segment_;
+  CounterTicks max_fresh_ticks_ = 0;
   /// Every block that starts before this value is kept.
   CounterTicks window_end_counter_ = 0;
   /// Is positive while the host has not answered since the last evidence: the window's length

@@ -3,7 +3,6 @@
 #include <gmock/gmock.h>
 
 #include "audit/late_evidence_fixture.h"
-#include "support/known_failure.h"
 
 namespace curlew {
 namespace {
@@ -59,14 +58,14 @@ class DisproofScopeTest : public LateEvidenceTest {
 };
 
 TEST_F(DisproofScopeTest, NearerAddressesWithUnchangedDeclarationsKeepEarlierAnswers) {
+  records_undeclared_bound = true;
   declare_delays(95us);
   record_audited_minute();
   move_servers();
   set_one_way_delay(50us);
   run_for(1min);
   ASSERT_TRUE(is_alarm_active(AlarmKind::kDeclarationDisproved));
-  EXPECT_KNOWN_FAILURE(audit_minute(Grade::kProved) == 1min,
-                       "journal/bug-audit-contradicts-old-address.md");
+  EXPECT_EQ(audit_minute(Grade::kProved), 1min);
 }
 
 TEST_F(DisproofScopeTest, QueueThatDrainsAtARenumberingContradictsEarlierAnswers) {
@@ -78,14 +77,14 @@ TEST_F(DisproofScopeTest, QueueThatDrainsAtARenumberingContradictsEarlierAnswers
 }
 
 TEST_F(DisproofScopeTest, LaterShorterRouteToNewAddressesKeepsEarlierAnswers) {
+  records_undeclared_bound = true;
   declare_delays(95us);
   record_audited_minute();
   move_servers();
   run_for(5s);
   set_one_way_delay(50us);
   run_for(1min);
-  EXPECT_KNOWN_FAILURE(audit_minute(Grade::kProved) == 1min,
-                       "journal/bug-audit-contradicts-old-address.md");
+  EXPECT_EQ(audit_minute(Grade::kProved), 1min);
 }
 
 TEST_F(DisproofScopeTest, QueueThatDrainsAfterRenumberingContradictsEarlierAnswers) {
@@ -121,6 +120,7 @@ TEST_F(DisproofScopeTest, DisproofAfterAReturnToTheOldAddressesContradictsEarlie
 }
 
 TEST_F(DisproofScopeTest, TwoLiarsAfterAnOldDisproofKeepEarlierAnswers) {
+  records_undeclared_bound = true;
   set_one_way_delay(150us);
   declare_delays(145us);
   record_audited_minute();
@@ -129,8 +129,7 @@ TEST_F(DisproofScopeTest, TwoLiarsAfterAnOldDisproofKeepEarlierAnswers) {
   set_residence(4, 0us, 100us);
   set_residence(5, 0us, 100us);
   run_for(1min);
-  EXPECT_KNOWN_FAILURE(audit_minute(Grade::kProved) == 1min,
-                       "journal/bug-two-liars-contradict-history.md");
+  EXPECT_EQ(audit_minute(Grade::kProved), 1min);
 }
 
 // The timestamps are those of the previous test, apart from a constant offset.

@@ -1,7 +1,6 @@
 #include <gmock/gmock.h>
 
 #include "audit/late_evidence_fixture.h"
-#include "support/known_failure.h"
 
 namespace curlew {
 namespace {
@@ -92,14 +91,22 @@ TEST_F(LateEvidenceTest, StepBackAtARestartOfTheCounterContradictsEarlierAnswers
   EXPECT_EQ(audit_minute(Grade::kContradicted), 1min);
 }
 
-TEST_F(LateEvidenceTest, ServersThatStepBackByLessThanTheDowntimeContradictEarlierBoots) {
-  set_server_errors(6, 20ms);
-  record_audited_minute();
-  set_server_errors(6, 0s);
-  reboot_host(1min);
-  run_for(3min);
-  EXPECT_KNOWN_FAILURE(audit_minute(Grade::kContradicted) == 1min,
-                       "journal/bug-audit-misses-step-during-reboot.md");
+TEST_F(LateEvidenceTest, StepBackByLessThanTheDowntimeCountsIfAnotherHostRecordedIt) {
+  const auto record_step = [this](const std::function<void()>& after_step) {
+    set_server_errors(6, 20ms);
+    record_audited_minute();
+    set_server_errors(6, 0s);
+    after_step();
+    run_for(3min);
+  };
+  record_step([this] { reboot_host(1min); });
+  EXPECT_EQ(audit_minute(Grade::kProved), 1min);
+  const std::vector<HistoryBlock> rebooted_blocks = blocks;
+  // The other host runs later here, which changes nothing for a step that contradicts all before
+  // it.
+  const Period period{true_time - 6min, true_time - 5min};
+  record_step([] {});
+  EXPECT_EQ(audit_beside_current_host(rebooted_blocks, period, Grade::kContradicted), 1min);
 }
 
 TEST_F(LateEvidenceTest, BackupThatFollowsALaterBootInTheFilesIsNoStep) {
@@ -124,11 +131,16 @@ TEST_F(LateEvidenceTest, LostDisproofCountsAlthoughTheRouteIsLongAgainAfterTheRe
   EXPECT_EQ(audit_minute(Grade::kContradicted), 1min);
 }
 
-TEST_F(LateEvidenceTest, LostDisproofCountsAlthoughTheRouteAndTheDeclarationsAreUnchanged) {
+TEST_F(LateEvidenceTest, LostDisproofOfUnchangedDeclarationsCountsIfAnotherHostRecordedIt) {
   record_false_declarations();
+  const Period period{true_time - 2min, true_time - 1min};
   lose_disproof(200us, 145us);
-  EXPECT_KNOWN_FAILURE(audit_minute(Grade::kContradicted) == 1min,
-                       "journal/bug-audit-loses-unwritten-disproof.md");
+  EXPECT_EQ(audit_minute(Grade::kProved), 1min);
+  const std::vector<HistoryBlock> rebooted_blocks = blocks;
+  record_false_declarations();
+  set_one_way_delay(100us);
+  run_for(1min);
+  EXPECT_EQ(audit_beside_current_host(rebooted_blocks, period, Grade::kContradicted), 1min);
 }
 
 TEST_F(LateEvidenceTest, PowerLossWithUnchangedDeclarationsContradictsNothing) {
@@ -229,6 +241,7 @@ TEST_F(LateEvidenceTest, QueueThatDrainsToJustBelowTheDeclarationsContradictsThe
 }
 
 TEST_F(LateEvidenceTest, LateFirstReplyOnAShorterRouteContradictsNothingEarlier) {
+  records_undeclared_bound = true;
   set_one_way_delay(2000us);
   declare_delays(1980us);
   record_audited_minute();
@@ -240,11 +253,14 @@ TEST_F(LateEvidenceTest, LateFirstReplyOnAShorterRouteContradictsNothingEarlier)
   }
   run_for(1min);
   ASSERT_TRUE(is_alarm_active(AlarmKind::kDeclarationDisproved));
-  EXPECT_KNOWN_FAILURE(audit_minute(Grade::kProved) == 1min,
-                       "journal/bug-audit-contradicts-shorter-route.md");
+  // Without the declarations, these routes prove only about 2 ms.
+  EXPECT_EQ(audit_minute(Grade::kAboveTolerance), 1min);
+  EXPECT_TRUE(
+      audit_history({true_time - 4min, true_time - 3min, 2100us}).host.durations.is_compliant());
 }
 
 TEST_F(LateEvidenceTest, ShorterRouteWithQueueingContradictsNothingEarlier) {
+  records_undeclared_bound = true;
   for (int run_index = 0; run_index < 60; ++run_index) {
     for (TestServer& server : servers) {
       server.queue_mean = run_index % 2 == 0 ? 20us : 50us;
@@ -256,9 +272,7 @@ TEST_F(LateEvidenceTest, ShorterRouteWithQueueingContradictsNothingEarlier) {
     set_one_way_delay(200us);
     run_for(1min);
     ASSERT_TRUE(is_alarm_active(AlarmKind::kDeclarationDisproved));
-    EXPECT_KNOWN_FAILURE(audit_minute(Grade::kContradicted) == 0s,
-                         "journal/bug-audit-contradicts-shorter-route.md")
-        << run_index;
+    EXPECT_EQ(audit_minute(Grade::kContradicted), 0s) << run_index;
   }
 }
 

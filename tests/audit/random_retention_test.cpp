@@ -100,6 +100,8 @@ TEST_P(RandomRetentionTest, ExpiryChangesNoDoubtAndTheArchiveRestoresTheReport) 
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomRetentionTest, testing::Range(0, 60));
+// An expiry inside an outage, and one of the block with the longest fresh interval.
+INSTANTIATE_TEST_SUITE_P(Regressions, RandomRetentionTest, testing::Values(260, 894));
 
 }  // namespace
 }  // namespace curlew

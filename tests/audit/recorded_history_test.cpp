@@ -3,7 +3,6 @@
 
 #include "audit/audit_wording.h"
 #include "audit/recorded_history_fixture.h"
-#include "support/known_failure.h"
 
 namespace curlew {
 namespace {
@@ -203,6 +202,7 @@ TEST_F(FalseDeclarationTest, EditingADeclarationDoesNotSeparateItFromItsDisproof
 }
 
 TEST_F(RecordedHistoryTest, RouteThatGetsShorterKeepsTheEarlierAnswers) {
+  records_undeclared_bound = true;
   for (std::size_t index = 0; index < servers.size(); ++index) {
     addresses[index] = fmt::format("192.0.2.{}:123", index);
     settings.servers[index].min_delays = {90us, 90us};
@@ -219,11 +219,9 @@ TEST_F(RecordedHistoryTest, RouteThatGetsShorterKeepsTheEarlierAnswers) {
   host->reconfigure(settings, read_counter());
   run_for(1min);
   const AuditReport report = audit_history({.end = change_time - 3s});
-  EXPECT_KNOWN_FAILURE(get_duration(report, Grade::kContradicted) == 0s,
-                       "journal/bug-audit-contradicts-shorter-route.md");
-  EXPECT_GT(get_duration(audit_history({}), Grade::kContradicted), 0s);
-  EXPECT_EQ(get_duration(audit_history({.end = change_time - 10min - 3s}), Grade::kContradicted),
-            0s);
+  EXPECT_EQ(get_duration(report, Grade::kContradicted), 0s);
+  EXPECT_GT(audit_history({}).host.doubted_declaration_duration, 0s);
+  EXPECT_EQ(audit_history({.end = change_time - 10min - 3s}).host.doubted_declaration_duration, 0s);
 }
 
 TEST_F(RecordedHistoryTest, ServersThatStepBackContradictEveryEarlierAnswer) {
