@@ -5,7 +5,7 @@
 #include <cmath>
 #include <random>
 
-#include "support/known_failure.h"
+#include "support/open_bug.h"
 
 namespace curlew {
 namespace {
@@ -172,8 +172,11 @@ TEST_F(NicClockMapTest, StepThatIsUndoneWithinAnExchange) {
   advance_time(50'000);
   read_clock();
   const std::optional<CounterRange> range = map.locate_timestamp(arrival.nic_time_ns, before);
-  EXPECT_KNOWN_FAILURE(!range || range->latest >= arrival.counter,
-                       "journal/bug-undone-nic-step.md");
+  ASSERT_TRUE(range);
+  // The step is 250,000 ticks.
+  const auto miss_ticks = static_cast<std::int64_t>(arrival.counter - range->latest);
+  EXPECT_OPEN_BUG(miss_ticks, testing::Le(0), testing::Le(250'000),
+                  "journal/bug-undone-nic-step.md");
 }
 
 }  // namespace

@@ -16,6 +16,7 @@ import curlew
 import pytest
 from curlew_daemon import Host, start_local_servers
 from namespaces import requires_mount_namespace, wrap_in_mounts
+from open_bug import expect_open_bug
 from programs import build_command, pause_processes, run_program, start_program, wait_until
 from scripted_server import get_addresses, start_scripted_servers
 
@@ -317,19 +318,7 @@ def test_change_of_counter_keeps_the_order_of_holdover_answers(tmp_path: Path) -
             assert wait_until(clock.now, "an answer").time_ns >= last_stamp.time_ns
 
 
-@pytest.mark.parametrize(
-    "deletion",
-    [
-        "none",
-        "under_daemon",
-        pytest.param(
-            "between_daemons",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="journal/bug-consent-misses-readers.md"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("deletion", ["none", "under_daemon", "between_daemons"])
 def test_backward_consent_moves_readers_to_a_new_page_file(tmp_path: Path, deletion: str) -> None:
     with start_scripted_servers(3) as servers:
         host = Host(tmp_path, get_addresses(servers))
@@ -358,6 +347,14 @@ def test_backward_consent_moves_readers_to_a_new_page_file(tmp_path: Path, delet
             host.wait_for_rate()
             time.sleep(0.3)
             stamp = clock.now()
+            if deletion == "between_daemons":
+                assert curlew.Clock(host.runtime_directory).now(), "a new reader gets answers"
+                expect_open_bug(
+                    stamp,
+                    is_correct=stamp is not None,
+                    has_symptom=stamp is None,
+                    journal_file="journal/bug-consent-misses-readers.md",
+                )
             assert stamp is not None
             assert stamp.time_ns < stamp_before.time_ns
             assert page_path.stat().st_ino != inode_before
@@ -466,7 +463,6 @@ def test_history_waits_for_a_state_directory_that_cannot_be_locked(
 
 
 @requires_mount_namespace
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="journal/bug-unit-stays-read-only.md")
 def test_daemon_saves_or_exits_if_only_its_namespace_is_read_only(host: Host) -> None:
     """A unit has such a namespace after a remount, and an exit would give it a new one."""
     directory = host.state_directory
@@ -474,8 +470,17 @@ def test_daemon_saves_or_exits_if_only_its_namespace_is_read_only(host: Host) ->
     command = build_command("curlewd", "--config", host.config_path)
     with start_program(*wrap_in_mounts({directory: directory}, command)) as daemon:
         host.wait_for_sync()
-        wait_until(
-            lambda: (directory / "calibration").exists() or daemon.poll() is not None,
-            "a save or an exit",
-            timeout=20,
+        with contextlib.suppress(TimeoutError):
+            wait_until(
+                lambda: (directory / "calibration").exists() or daemon.poll() is not None,
+                "a save or an exit",
+                timeout=20,
+            )
+        is_correct = (directory / "calibration").exists() or daemon.poll() is not None
+        status = "" if is_correct else host.run_control("status").stdout
+        expect_open_bug(
+            status,
+            is_correct=is_correct,
+            has_symptom="Read-only file system" in status,
+            journal_file="journal/bug-unit-stays-read-only.md",
         )

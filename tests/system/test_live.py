@@ -90,6 +90,22 @@ def test_installed_bench_keeps_all_promises_through_real_faults(tmp_path: Path) 
     assert not any(directory.exists() for directory in directories)
 
 
+def test_unsynchronized_hosts_record_events_in_their_true_order(tmp_path: Path) -> None:
+    scenario = write_scenario(tmp_path, 5)
+    detour = '{at = "65m", kind = "route_change", forward = "3ms", hosts = [6, 8]}'
+    scenario.write_text(scenario.read_text().replace("event = []", f"event = [{detour}]"))
+    with start_live_bench(scenario) as bench:
+        score = read_score(bench, expected_exit_code=0)
+
+    assert [site["availability"] for site in score["sites"]] == [1, 0]
+    assert score["recorded_within_target"] == 1
+    assert score["wide_interval_count"] == score["sites"][1]["probe_count"]
+    assert score["wide_coverage"] == 1
+    assert score["metrics"]["merged_estimate_count"] > 0
+    assert score["metrics"]["merged_untimed_count"] == 0
+    assert score["metrics"]["max_merge_inversion_ns"] <= 100_000
+
+
 def test_host_settings_and_conditions_give_the_score_of_simulate(tmp_path: Path) -> None:
     scenario = write_scenario(tmp_path, 10)
     scenario.write_text(

@@ -18,6 +18,7 @@ import pytest
 from checked_readers import start_checked_readers
 from curlew_daemon import Host, start_local_servers
 from namespaces import requires_mount_namespace
+from open_bug import expect_open_bug
 from programs import (
     PROGRAM_DIRECTORY,
     SOURCE_DIRECTORY,
@@ -182,21 +183,23 @@ def test_copy_of_a_running_daemons_page_gives_no_answers(host: Host, tmp_path: P
 
 
 @requires_mount_namespace
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-no-holdover-after-chroot.md"
-)
 def test_reader_that_changes_its_root_keeps_holdover(host: Host) -> None:
     with host.start_daemon():
         host.wait_for_rate()
     script = (
         "import curlew, os, sys, time; clock = curlew.Clock(sys.argv[1]); "
-        "os.chroot(sys.argv[1]); time.sleep(0.01); sys.exit(clock.now() is None)"
+        "os.chroot(sys.argv[1]); time.sleep(0.01); print(clock.read().status.name)"
     )
     environment = os.environ | {"PYTHONPATH": str(SOURCE_DIRECTORY / "python")}
     result = run_program(sys.executable, "-c", script, host.runtime_directory, env=environment)
-    if result.stderr:
-        raise RuntimeError(result.stderr)
-    assert result.returncode == 0
+    assert result.returncode == 0, result.stderr
+    status = result.stdout.strip()
+    expect_open_bug(
+        status,
+        is_correct=status in ("SYNCHRONIZED", "HOLDOVER"),
+        has_symptom=status == "UNSYNCHRONIZED",
+        journal_file="journal/bug-no-holdover-after-chroot.md",
+    )
 
 
 def test_contradiction_count_survives_a_kill(tmp_path: Path) -> None:
