@@ -237,10 +237,10 @@ Bytes convert_to_later_version(ByteView bytes) {
   constexpr std::size_t kVersionOffset = 8;
   constexpr std::size_t kHeaderSize = 81;
   ByteReader reader(bytes);
-  Bytes converted;
+  const ByteView header = reader.read_bytes(kHeaderSize);
+  Bytes converted(header.begin(), header.end());
   ByteWriter writer(converted);
-  writer.write_bytes(reader.read_bytes(kHeaderSize));
-  converted[kVersionOffset] = kCalibrationVersion + 1;
+  converted.at(kVersionOffset) = kCalibrationVersion + 1;
   // Tag 1000, with the three bytes "new".
   writer.write_string("\xc2\x3e\x03new" + reader.read_string());
   writer.write_string("an unknown layout");
