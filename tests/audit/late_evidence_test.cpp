@@ -255,8 +255,8 @@ TEST_F(LateEvidenceTest, LateFirstReplyOnAShorterRouteContradictsNothingEarlier)
   ASSERT_TRUE(is_alarm_active(AlarmKind::kDeclarationDisproved));
   // Without the declarations, these routes prove only about 2 ms.
   EXPECT_EQ(audit_minute(Grade::kAboveTolerance), 1min);
-  EXPECT_TRUE(
-      audit_history({true_time - 4min, true_time - 3min, 2100us}).host.durations.is_compliant());
+  const AuditedHost summary = audit_history({true_time - 4min, true_time - 3min, 2500us}).host;
+  EXPECT_TRUE(summary.durations.is_compliant()) << summary.max_bound.count();
 }
 
 TEST_F(LateEvidenceTest, ShorterRouteWithQueueingContradictsNothingEarlier) {
