@@ -13,7 +13,7 @@
 - **Open.** After [the second fix](#the-second-fix), rare misses of up to about 20 us remain, most with restarts. Both served rows have them.
   A restart still loses the slopes of the last two blocks, and an unfinished [return to the counted level](bug-drift-undoes-drain-behind-detour.md).
   `test_step_during_hidden_drift_moves_a_carried_end_by_20_us_for_5_s` asserts that on three traces.
-- **Rate.** `benchmarks/hidden_drift/run.sh 3000 81000` varies the times, sizes and seeds of those traces. 16 of 3,000 have a wrong answer: 171 of 5,394,014 answers, by up to 125 us.
+- **Rate.** `benchmarks/hidden_drift/run.sh 3000 81000` varies the times, sizes and seeds of those traces. 15 of 3,000 have a wrong answer: 168 of 5,396,031 answers, by up to 129 us.
   That is 99.997% coverage, against the promised 99.9%. The worst 12-minute trace alone has 97.9%.
 
 | Wrong traces, and the largest miss in microseconds | Before | After |

@@ -19,9 +19,10 @@ Each row adds to the one before. The first four are 400 scenarios of `--seed 710
 | The host's further margin on an honest path, up to half of the width | 6 of 1,000 new ones (`--seed 7102`, 6 hosts) |
 | The same for that path's limits, and at least the vote on the honest servers' current limits | 2 of 1,000 new ones (`--seed 7103`, 4 hosts) |
 
+With the replayed bound, 11 of 5,000 further scenarios fail the rule. That is [a bug of the bound](bug-liars-put-margin-on-honest-path.md), so the rule was not widened again.
 A window of 3 minutes in place of 30 s left 3 of the 4, and a quorum of 90 s left all 4, so neither was kept.
 
-**The bound is not monotonic in its inputs.** The comparison found three ways in which further servers widen it for seconds to minutes, by up to 1.7 times once both estimators have settled. None makes an answer wrong, and truthful servers do the same.
+**The bound is not monotonic in its inputs.** The comparison found three ways in which further servers widen it for seconds to minutes. None makes an answer wrong, and truthful servers do the same.
 
 1. They give a young window its quorum sooner, so the host leaves a holdover that was still narrower.
 2. They narrow the rate limits, with which the host then sees a real shift of an honest path, and gives it a margin.
