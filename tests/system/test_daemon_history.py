@@ -35,6 +35,9 @@ def test_restamp_repeats_the_answers_served_before_during_and_after_a_crash(tmp_
     assert any(answer["time_ns"] for answer in answers)
     for row, answer in zip(csv.DictReader(result.stdout.splitlines()), answers, strict=True):
         assert row.pop("status") == answer["status"]
+        estimate_columns = ("estimate_ns", "wide_earliest_ns", "wide_latest_ns", "estimate_kind")
+        estimate_fields = [row.pop(column) for column in estimate_columns]
+        assert answer["time_ns"] is None or not any(estimate_fields)
         assert {
             key: json.loads(value or "null") for key, value in row.items()
         }.items() <= answer.items()
