@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <span>
 
 #include "client/recorded_time.h"
 #include "curlew/clock_page.h"
@@ -40,20 +39,6 @@ struct RecordedSpan {
 /// Has an answer exactly where convert_past_counter() has one, and then the same.
 [[nodiscard]] inline RecordedTime find_recorded_time(const ClockPage& page, std::uint64_t counter) {
   return find_recorded_span(page, counter).evaluate_counter(counter);
-}
-
-/// Evaluates each of the past `counters` into `times`, which is at least as long. Calls
-/// `find_span(counter)` once for each run of counter values in one span.
-template <typename FindSpan>
-void find_recorded_times(const FindSpan& find_span, std::span<const std::uint64_t> counters,
-                         std::span<RecordedTime> times) {
-  RecordedSpan span;
-  for (std::size_t index = 0; index < counters.size(); ++index) {
-    if (!span.contains(counters[index])) [[unlikely]] {
-      span = find_span(counters[index]);
-    }
-    times[index] = span.evaluate_counter(counters[index]);
-  }
 }
 
 }  // namespace curlew

@@ -104,7 +104,7 @@ TEST_F(WideIntervalTest, CounterWithoutAnEstimateIsBackdatedFromTheNextOne) {
   }
 }
 
-TEST_F(WideIntervalTest, BatchEqualsSingleEvaluations) {
+TEST_F(WideIntervalTest, ReusedSpanEqualsSingleEvaluations) {
   std::vector<std::uint64_t> counters;
   for (int step = 0; step < 10'000; ++step) {
     if (step % 1000 == 900) {
@@ -115,11 +115,12 @@ TEST_F(WideIntervalTest, BatchEqualsSingleEvaluations) {
     counters.push_back(now += draw_duration_ns(27));
   }
   std::shuffle(counters.begin() + 9000, counters.end(), random);
-  std::vector<RecordedTime> times(counters.size());
-  find_recorded_times([&](std::uint64_t counter) { return find_recorded_span(*page, counter); },
-                      counters, times);
-  for (std::size_t index = 0; index < counters.size(); ++index) {
-    ASSERT_EQ(times[index], find_recorded_time(*page, counters[index])) << index;
+  RecordedSpan span;
+  for (const std::uint64_t counter : counters) {
+    if (!span.contains(counter)) {
+      span = find_recorded_span(*page, counter);
+    }
+    ASSERT_EQ(span.evaluate_counter(counter), find_recorded_time(*page, counter)) << counter;
   }
 }
 
