@@ -196,8 +196,8 @@ TEST_P(ServerCorrectionTest, FalseMaxErrorIsRemovedInPairs) {
 
 TEST_P(ServerCorrectionTest, RaisedMaxErrorAppliesToOrphans) {
   set_server_errors(6, 300us);
-  for (std::size_t index = 0; index < servers.size(); ++index) {
-    servers[index].root_distance = 400us;
+  for (TestServer& server : servers) {
+    server.root_distance = 400us;
   }
   const auto set_source = [this](std::uint8_t stratum, std::uint32_t reference_id) {
     for (TestServer& server : servers) {
