@@ -11,7 +11,7 @@ answers. Three IPv4 addresses under one reverse name are one machine, or a round
 
 **Votes are a function of the configuration. Lookups and redirects only select where an entry's packets go.** The operator
 states shared machines with `group`. One guard remains: all exchanges with one address in the bound's window belong to one vote.
-The same files now have 891 lines, against an estimate of 450. The rest moves learned state with its path and resolves names, which
+The same files now have 902 lines, against an estimate of 450. The rest moves learned state with its path and resolves names, which
 the estimate had counted as removed. `VoteInvariantsTest` checks the invariant after each of 160,000 random events.
 
 | Question | Choice | Rejected |
