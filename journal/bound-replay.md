@@ -53,7 +53,18 @@ The old and the new bound on the same inputs. The first three rows are the mean 
 Most of the remaining difference is three traces with detours of about 1 ms. In two, the interval is 1.2 to 1.9 ms wide, so the position of the estimate decides on an answer. Five other
 traces of the first 80 gain 1 to 3 points.
 
-RESULTS
+| Comparison, with rounds 13 s apart unless stated | 0.5.0 | Replay |
+| --- | --- | --- |
+| Within 50 us, on 150 random scenarios of 6 hosts | 92.12% | 92.26% |
+| The same with `route_floors`, on 150 others | 99.41% | 99.45% |
+| Bound within 50 us, on 80 declared ones | 67.97% | 67.63%; 67.79% at 4.3 s |
+| Answered, on 500 swarm scenarios | 78.25% | 78.23% |
+| CPU time of `simulate` on `storm` with 6 hosts, three alternating runs, at 4.3 s | 3.2 to 3.5 s | 2.5 to 2.9 s, with the scorer's second estimator |
+
+No scenario lost 5 points. There was no wrong answer in 5,500 swarm scenarios, or in 300 seeds of each of the search's four families.
+
+About one swarm scenario in 1,000 fails the width rule for a few seconds. In the two that I traced, the host and the scorer's second estimator had put
+margins on different honest paths. One of them came from a swap inside a detour, whose margin used to end early.
 
 ## Bugs that it closes
 
