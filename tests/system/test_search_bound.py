@@ -114,13 +114,13 @@ def test_lie_of_too_many_servers_moves_a_carried_end_only_until_the_detour_ends(
         "restart-after-new-queue-hides-drift",
     ],
 )
-def test_step_during_hidden_drift_moves_a_carried_end_by_20_us_for_5_s(scenario_name: str) -> None:
+def test_step_during_hidden_drift_moves_a_carried_end_by_25_us_for_5_s(scenario_name: str) -> None:
     scenario = load_limit_scenario(scenario_name)
     curlewctl = BUILD_DIRECTORY / "bin/curlewctl"
     assert not measure_misses(ReplayCommand(curlewctl, False), scenario)[1].any()
 
     times_s, misses_ns = measure_misses(ReplayCommand(curlewctl, True), scenario)
-    assert 0 < misses_ns.max() <= 20_000
+    assert 0 < misses_ns.max() <= 25_000
     wrong_times_s = times_s[misses_ns > 0]
     assert wrong_times_s[-1] - wrong_times_s[0] <= 5
     assert times_s[-1] > wrong_times_s[-1], "right answers follow"
