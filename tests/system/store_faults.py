@@ -32,7 +32,9 @@ from recorded_runs import SELECT_BATCHES, BatchRow, Recording, start_recording
 
 BENCH_COUNT = 3
 BATCH_INTERVAL_SECONDS = 0.02
-DISK_SIZE = "200m"
+# Exceeds PostgreSQL's max_wal_size, so that a disk is full only as a fault.
+DISK_SIZE = "4g"
+FILLER_BYTES = 40 << 20
 OUTAGES = ("kill", "pause", "partition", "lose replies", "full disk")
 DATA_LOSSES = ("empty disk", "old disk", "flipped", "zeroed", "truncated")
 RELATIONS = ("'curlew_batches'", "'curlew_batches_pkey'")
@@ -54,7 +56,7 @@ def enter_namespaces() -> None:
 
 
 class FaultyCluster:
-    """Stores with small disks of their own, and with outages that can overlap."""
+    """Stores with disks of their own, and with outages that can overlap."""
 
     def __init__(self, cluster: Cluster, stack: contextlib.ExitStack) -> None:
         self.cluster = cluster
@@ -69,12 +71,21 @@ class FaultyCluster:
     def get_filler_path(self, index: int) -> Path:
         return self.cluster.get_data_directory(index).with_name("filler")
 
+    def resize_disk(self, index: int, size: object) -> None:
+        run_command(f"mount -o remount,size={size} {self.get_filler_path(index).parent}")
+
+    def free_disk(self, index: int) -> None:
+        self.get_filler_path(index).unlink(missing_ok=True)
+        self.resize_disk(index, DISK_SIZE)
+
     def begin_outage(self, index: int, kind: str) -> None:
         if kind == "kill":
             self.cluster.kill_node(index)
         elif kind == "pause":
             self.cluster.pause_node(index)
         elif kind == "full disk":
+            used_bytes = shutil.disk_usage(self.get_filler_path(index).parent).used
+            self.resize_disk(index, used_bytes + FILLER_BYTES)
             with contextlib.suppress(OSError), self.get_filler_path(index).open("ab", 0) as file:
                 while file.write(bytes(1 << 20)):
                     pass
@@ -87,7 +98,7 @@ class FaultyCluster:
             self.route_rules[index] |= rules
 
     def end_outages(self, index: int) -> None:
-        self.get_filler_path(index).unlink(missing_ok=True)
+        self.free_disk(index)
         while self.route_rules[index]:
             run_command(f"ip rule delete {self.route_rules[index].pop()}")
         self.cluster.resume_node(index)
@@ -159,7 +170,7 @@ class FaultRun:
             self.stores.end_outages(index)
         else:
             self.cluster.kill_node(index)
-            self.stores.get_filler_path(index).unlink(missing_ok=True)
+            self.stores.free_disk(index)
             page_index = self.generator.randrange(1000)
             if kind.endswith("disk"):
                 self.cluster.replace_disk(index, old_disk if kind == "old disk" else None)
