@@ -155,6 +155,7 @@ void EventWriter::write_blocks() {
   const auto blocks = std::exchange(queued_blocks_, {});
   const stamp_format::ReferencePoint reference = reference_;
   queue_lock.unlock();
+  // This also fails a flush whose blocks another thread took, and has not yet reported as lost.
   files_->set_reference(reference);
   for (const stamp_format::EncodedBlock& block : blocks) {
     files_->write_block(block);

@@ -127,8 +127,7 @@ void FileSeries::write_block(const stamp_format::EncodedBlock& block) {
 }
 
 void FileSeries::set_reference(const stamp_format::ReferencePoint& reference) {
-  const std::scoped_lock lock(write_mutex_);
-  reference_ = reference;
+  run_write([&] { reference_ = reference; });
 }
 
 void FileSeries::finish_file(BlockKind kind) {

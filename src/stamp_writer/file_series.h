@@ -29,7 +29,7 @@ class FileSeries {
 
   void write_block(const stamp_format::EncodedBlock& block);
 
-  /// Applies to the following blocks.
+  /// Applies to the following blocks. Throws if a write has failed.
   void set_reference(const stamp_format::ReferencePoint& reference);
 
   /// Finishes the open file if its first event has reached the maximum age.

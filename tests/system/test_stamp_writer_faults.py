@@ -196,3 +196,43 @@ def test_full_disk_under_load_loses_no_confirmed_event(tmp_path: Path, disk_size
     result = run_program("/usr/bin/unshare", "--mount", "sh", "-ec", script, cwd=tmp_path)
     assert (result.returncode, result.stderr) == (0, "No space left on device")
     check_confirmed_events(tmp_path / "copy", int(result.stdout.split()[-1]))
+
+
+# The failing thread becomes SCHED_IDLE on the caller's processor, so the flush that waits for its
+# write preempts it before it can report the error.
+FLUSH_DURING_FAILING_WRITE = """
+#include <curlew/stamp_writer.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+#include <atomic>
+std::atomic<bool> is_disk_full, has_write_started;
+cpu_set_t processors;
+extern "C" ssize_t write(int descriptor, const void* data, size_t size) {
+  if (!is_disk_full) return syscall(SYS_write, descriptor, data, size);
+  const sched_param priority{};
+  sched_setaffinity(0, sizeof processors, &processors);
+  sched_setscheduler(0, SCHED_IDLE, &priority);
+  has_write_started = true;
+  usleep(20'000);
+  errno = ENOSPC;
+  return -1;
+}
+int main() {
+  CPU_SET(sched_getcpu(), &processors);
+  sched_setaffinity(0, sizeof processors, &processors);
+  for (int index = 0; index < 5; ++index) {
+    is_disk_full = has_write_started = false;
+    curlew::StampWriter writer;
+    if (writer.create_file(std::to_string(index))) return 2;
+    is_disk_full = true;
+    writer.append_stamp(curlew::Stamp{10, 5, 15}, 1);
+    while (!has_write_started) usleep(1000);
+    if (writer.flush_file() != std::errc::no_space_on_device) return 1;
+  }
+}
+"""
+
+
+def test_flush_does_not_confirm_the_events_of_a_failing_background_write(tmp_path: Path) -> None:
+    program = compile_program(tmp_path, FLUSH_DURING_FAILING_WRITE)
+    assert run_program(program, cwd=tmp_path).returncode == 0
