@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdlib>
 #include <filesystem>
 #include <optional>
 
@@ -30,19 +31,23 @@ class ClockFollower {
 
   /// Returns the recorded time of the sample.
   [[nodiscard]] RecordedTime evaluate_sample() {
-    return has_page_ ? evaluate_counter(sample_.counter.latest) : RecordedTime{};
+    return has_page_ ? evaluate_counter(line_.sample.counter.latest) : RecordedTime{};
   }
 
   /// Returns the estimate at the sample as a function of the raw clock, if there is one.
   [[nodiscard]] std::optional<stamp_format::ReferencePoint> find_reference();
 
   [[nodiscard, gnu::always_inline]] RecordedTime evaluate_counter(std::uint64_t counter) {
+    if (is_of_previous_counter(counter)) [[unlikely]] {
+      return {};
+    }
     if (!span_.contains(counter)) [[unlikely]] {
       load_span(counter);
     }
     const RecordedTime time = span_.evaluate_counter(counter);
     // The caller's value is in the future, or the counter has jumped backward.
-    if (time.has_interval() && is_counter_before(sample_.counter.latest, counter)) [[unlikely]] {
+    if (time.has_interval() && is_counter_before(line_.sample.counter.latest, counter))
+        [[unlikely]] {
       return {.evidence = TimeEvidence::kEstimate, .time_ns = time.time_ns};
     }
     return time;
@@ -54,6 +59,23 @@ class ClockFollower {
   [[nodiscard]] std::int64_t convert_to_raw_ns(std::uint64_t counter) const;
 
  private:
+  /// The raw clock as a function of a counter.
+  struct CounterLine {
+    ClockReading sample;
+    double raw_ns_per_tick = 0;
+
+    [[nodiscard]] std::int64_t convert_to_raw_ns(std::uint64_t counter) const;
+  };
+
+  /// After a restart of the daemon on another counter, a buffered or captured value can be of
+  /// either. The wrong line moves it by a large part of the uptime, and an event is recent.
+  [[nodiscard]] bool is_of_previous_counter(std::uint64_t counter) const {
+    const auto get_age_ns = [&](const CounterLine& line) {
+      return std::abs(line.convert_to_raw_ns(counter) - line_.sample.value);
+    };
+    return previous_line_ && get_age_ns(*previous_line_) < get_age_ns(line_);
+  }
+
   void load_span(std::uint64_t counter);
 
   const std::filesystem::path* directory_;
@@ -61,11 +83,12 @@ class ClockFollower {
   RecordedSpan span_;
   std::uint32_t clock_id_ = 0;
   bool has_page_ = false;
-  ClockReading sample_;
+  std::optional<CounterKind> counter_kind_;  ///< Of `line_`.
+  CounterLine line_;
+  std::optional<CounterLine> previous_line_;
   /// The rate of the raw clock is measured from the older of these earlier samples.
   ClockReading older_sample_;
   ClockReading newer_sample_;
-  double raw_ns_per_tick_ = 0;
 };
 
 }  // namespace curlew

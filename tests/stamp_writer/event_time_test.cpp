@@ -174,6 +174,42 @@ TEST_F(EventTimeTest, LastEstimateContinuesAfterThePageHasLostIt) {
                                                   testing::Le(max_time_ns + 1'000'000)));
 }
 
+TEST_F(EventTimeTest, ValuesOfThePreviousCounterKeepTheirEstimateAfterAChangeOfCounter) {
+  if (detect_counter_kind() != CounterKind::kTsc) {
+    GTEST_SKIP() << "the kernel's clock source is not the TSC";
+  }
+  const auto read_raw_time_ns = [] { return kTestEpochNs + read_raw_clock_ns(); };
+  std::vector<std::array<std::int64_t, 2>> limits_ns;
+  std::uint64_t counter = 0;
+  for (const auto kind : {CounterKind::kTsc, CounterKind::kMonotonicRaw, CounterKind::kTsc}) {
+    page.emplace(runtime_directory.get_path(), kind);
+    clock.attach_page();
+    std::this_thread::sleep_for(10ms);
+    const auto pair =
+        read_bracketed([this] { return clock.read_counter(); }, read_raw_clock_ns, 100);
+    page->get_writer().publish(
+        make_test_publication(pair.counter.earliest, kTestEpochNs + pair.value));
+    std::this_thread::sleep_for(2ms);
+    if (counter != 0) {
+      writer.append_event(clock, 0, counter);
+    }
+    const std::int64_t min_time_ns = read_raw_time_ns();
+    counter = clock.read_counter();
+    limits_ns.push_back({min_time_ns, read_raw_time_ns()});
+    writer.append_event(clock, 1, counter);
+    ASSERT_FALSE(writer.flush_file());
+  }
+
+  const auto events = close_and_decode().events;
+  ASSERT_EQ(events.size(), 5U);
+  for (std::size_t index = 0; index < events.size(); ++index) {
+    constexpr std::int64_t kToleranceNs = 1'000'000;
+    EXPECT_EQ(events[index].kind, index % 2 == 0 ? EventKind::kSynchronized : EventKind::kEstimate);
+    EXPECT_GE(events[index].stamp.time_ns, limits_ns[index / 2][0] - kToleranceNs) << index;
+    EXPECT_LE(events[index].stamp.time_ns, limits_ns[index / 2][1] + kToleranceNs) << index;
+  }
+}
+
 TEST_F(EventTimeTest, EachEventUsesItsOwnClockWhichMayBeClosed) {
   constexpr std::int64_t kOffsetNs = 3'600'000'000'000;
   const TemporaryDirectory other_directory;
