@@ -32,8 +32,14 @@ class BlockStampReader final : public StampReader {
     const stamp_format::BlockHeader last = read_last_header();
     totals_ = last.totals;
     SourceSummary& summary = get_summary();
-    summary.host_name = header_.get_host_name();
     summary.refused_event_count = totals_.refused_event_count;
+    if (summary.is_salvaged) {  // The file's header failed its check.
+      if (last.reference.has_value()) {
+        set_first_estimate(last.reference);
+      }
+      return infer_stamp_file_origin(summary.name);
+    }
+    summary.host_name = header_.get_host_name();
     if (header_.boot_id != FileHeader{}.boot_id) {
       summary.boot_id = fmt::format("{:02x}", fmt::join(header_.boot_id, ""));
       summary.page_id = summary.unmasked_page_id = totals_.clock_id;
@@ -63,6 +69,7 @@ class BlockStampReader final : public StampReader {
     }
     reference_ = reference;
     DisorderTracker disorder;
+    has_unmeasured_events_ = true;
     scan_blocks([&](const LocatedBlock& block, std::span<const RecordedEvent> events) {
       for (const RecordedEvent& event : events) {
         std::int64_t time_ns = event.stamp.time_ns;
@@ -72,8 +79,9 @@ class BlockStampReader final : public StampReader {
         }
         disorder.add_time(time_ns);
       }
-      return block.header.totals.counter_event_count < totals_.counter_event_count ||
-             block.header.totals.max_time_ns < max_backdated_ns_;
+      has_unmeasured_events_ =
+          block.header.totals.counter_event_count < totals_.counter_event_count;
+      return has_unmeasured_events_ || block.header.totals.max_time_ns < max_backdated_ns_;
     });
     totals_.max_disorder_ns = std::max(totals_.max_disorder_ns, disorder.get_max_disorder_ns());
   }
@@ -106,6 +114,9 @@ class BlockStampReader final : public StampReader {
   }
 
   Result<> seek_slice(std::uint64_t max_bound_ns) override {
+    if (has_unmeasured_events_) {
+      return {};
+    }
     // No interval of an event that is further from the slice can overlap one in it.
     const std::uint64_t margin_ns = max_bound_ns + totals_.max_distance_ns;
     const TimeSlice& slice = get_options().slice;
@@ -191,18 +202,23 @@ class BlockStampReader final : public StampReader {
     return totals_.counter_event_count > 0 && !reference_.has_value();
   }
 
-  /// Calls `visit_block` for each block and its events until it returns false. Also stops at a
-  /// defect, which read_events() reports.
+  /// Calls `visit_block` for each block that read_events() accepts, and its events, until it
+  /// returns false. Does not report defects.
   void scan_blocks(const auto& visit_block) const {
     InputFile file = get_file().reopen_input();
     BlockCursor cursor(file, header_);
-    while (const std::optional<LocatedBlock> block = cursor.peek_block().value_or(std::nullopt)) {
-      const auto events =
-          cursor.open_block(*block).and_then([&] { return cursor.decode_events(); });
-      if (!events || !visit_block(*block, *events)) {
-        return;
+    do {
+      while (const std::optional<LocatedBlock> block = cursor.peek_block().value_or(std::nullopt)) {
+        const auto events =
+            cursor.open_block(*block).and_then([&] { return cursor.decode_events(); });
+        if (!events) {
+          break;
+        }
+        if (!visit_block(*block, *events)) {
+          return;
+        }
       }
-    }
+    } while (get_options().salvages && cursor.skip_damage());
   }
 
   /// Returns whether neither `block` nor a later one affects the slice.
@@ -274,6 +290,7 @@ class BlockStampReader final : public StampReader {
   stamp_format::FileTotals totals_;  ///< Of the whole file.
   stamp_format::ReferencePoint reference_;
   std::int64_t max_backdated_ns_ = TimeSlice::kMinNs;
+  bool has_unmeasured_events_ = false;  ///< A defect hides backdated events of any time.
   std::int64_t stop_time_ns_ = TimeSlice::kMaxNs;
   bool is_prefetching_ = false;
   std::uint64_t prefetch_size_ = 0;

@@ -52,7 +52,9 @@ OpenedReader make_defective_reader(const InputFile& file, const Error& error,
   return std::make_unique<DefectiveReader>(file.reopen_input(), context.options, error);
 }
 
-OpenedReader open_stamps(InputFile file, ReaderContext& context) {
+namespace {
+
+OpenedReader open_detected_format(InputFile file, ReaderContext& context) {
   const Result<std::string> peeked = file.peek_bytes(CaptureReader::kSignatureSize);
   if (!peeked) {
     return make_defective_reader(file, peeked.error(), context);
@@ -85,6 +87,15 @@ OpenedReader open_stamps(InputFile file, ReaderContext& context) {
                                     offsetof(stamp_format::FileHeader, checksum));
   return prefix == expected_prefix ? open_block_stamps(std::move(file), context)
                                    : open_record_stamps(std::move(file), context);
+}
+
+}  // namespace
+
+OpenedReader open_stamps(const InputFile& file, ReaderContext& context) {
+  OpenedReader reader = open_detected_format(file.reopen_input(), context);
+  // Damage in the first bytes looks like another format, and must not stop the other inputs.
+  return reader || !context.options.salvages ? std::move(reader)
+                                             : make_defective_reader(file, reader.error(), context);
 }
 
 }  // namespace curlew

@@ -22,7 +22,7 @@ using OpenedReader = Result<std::unique_ptr<StampReader>>;
 // ends inside its header gives a defective reader, not an error.
 
 /// Selects the format by the first bytes.
-[[nodiscard]] OpenedReader open_stamps(InputFile file, ReaderContext& context);
+[[nodiscard]] OpenedReader open_stamps(const InputFile& file, ReaderContext& context);
 /// Stamp files of version 3.
 [[nodiscard]] OpenedReader open_block_stamps(InputFile file, ReaderContext& context);
 /// Stamp files of versions 1 and 2.

@@ -84,10 +84,10 @@ Result<StampMerger> StampMerger::open_files(std::span<const std::string> paths,
   auto shared = std::make_unique<SharedState>();
   shared->options = options;
   std::vector<std::unique_ptr<StampReader>> readers;
-  CURLEW_ASSIGN_OR_RETURN(std::vector<InputFile> files,
+  CURLEW_ASSIGN_OR_RETURN(const std::vector<InputFile> files,
                           InputFile::open_inputs(paths, options.salvages));
-  for (InputFile& file : files) {
-    CURLEW_ASSIGN_OR_RETURN(readers.emplace_back(), open_stamps(std::move(file), *shared));
+  for (const InputFile& file : files) {
+    CURLEW_ASSIGN_OR_RETURN(readers.emplace_back(), open_stamps(file, *shared));
   }
   CURLEW_RETURN_IF_ERROR(identify_sources(readers));
   std::vector<MergeSource> sources;

@@ -68,6 +68,42 @@ TEST_F(DamagedStampsTest, AnyChangedByteOfVersion3CostsAtMostItsBlockWithSalvage
   }
 }
 
+TEST_F(DamagedStampsTest, SliceReportsADefectThatHidesItsBackdatedEvents) {
+  std::vector<TestEvent> events;
+  for (std::int64_t index = 1; index <= 40; ++index) {
+    events.push_back({.event_id = static_cast<std::uint64_t>(index),
+                      .estimate_kind = EstimateKind::kBackdated,
+                      .estimate = {1000 * index}});
+  }
+  events.push_back({.stamp = Stamp{50'000, 50'000, 50'000}, .event_id = 50});
+  const std::string contents = encode_input(InputFormat::kVersion3, events)[0];
+  const MergeOptions options{.slice = {.first_ns = 25'000}};
+  paths = {directory.write_file("feed", contents)};
+  const std::string expected = merge_files(options);
+  ASSERT_EQ(summary.event_count, 17);
+  for (std::size_t offset = 128; offset < contents.size(); offset += 7) {
+    std::string damaged = contents;
+    damaged[offset] = static_cast<char>(~damaged[offset]);
+    paths = {directory.write_file("feed", damaged)};
+    const std::string output = merge_files(options);
+    ASSERT_TRUE(output == expected || !list_errors(summary.sources[0]).empty()) << offset;
+  }
+}
+
+TEST_F(DamagedStampsTest, SalvageOfADamagedHeaderKeepsTheOtherFilesOfItsSeries) {
+  const std::vector<TestEvent> events{{.stamp = Stamp{1, 1, 1}}, {.stamp = Stamp{2, 2, 2}}};
+  const auto files = encode_input(InputFormat::kVersion3, events, {.file_event_count = 1});
+  for (std::size_t offset = 0; offset < 128; ++offset) {
+    std::string damaged = files[1];
+    damaged[offset] ^= 1;  // At offset 32, this gives the index of the first file.
+    paths = {directory.write_file("feed.00000000", files[0]),
+             directory.write_file("feed.00000001", damaged)};
+    ASSERT_THAT(merge_files({.salvages = true}), testing::HasSubstr("\n1,1,1,0,feed,0")) << offset;
+    ASSERT_EQ(summary.event_count, offset < 16 ? 1 : 2) << offset;
+    ASSERT_THAT(list_errors(summary.sources[1]), testing::SizeIs(1)) << offset;
+  }
+}
+
 TEST_F(DamagedStampsTest, EveryTruncationOfVersion3KeepsTheWholeBlocks) {
   const std::string contents = encode_events(InputFormat::kVersion3);
   std::set<std::size_t> event_counts;
