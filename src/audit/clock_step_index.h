@@ -42,13 +42,13 @@ class ClockStepIndex {
   /// have been set forward to a time that no sample shows.
   [[nodiscard]] bool may_hide_forward_step(std::int64_t time_ns, std::int64_t following_ns) const;
 
+  /// SystemClockMap has the times that the clock showed around a step that lasted until a sample.
+  [[nodiscard]] bool is_sampled_step(std::int64_t from_ns, std::int64_t to_ns) const;
+
  private:
   /// Returns whether the step that was reported before `sample` is one from the last downtime, and
   /// the clock is back where it would be without it.
   [[nodiscard]] bool is_undone_in_downtime(const ClockSample& sample) const;
-
-  /// SystemClockMap has the times that the clock showed around a step that lasted until a sample.
-  [[nodiscard]] bool is_sampled_step(std::int64_t from_ns, std::int64_t to_ns) const;
 
   /// The samples show that the clock went from at most `from_ns` to at least `to_ns`.
   struct BackwardStep {

@@ -87,11 +87,9 @@ class CaptureStampReader final : public StampReader {
     return packet;
   }
 
-  /// Only a later packet shows a step forward or a second clock. Reads the whole capture if the
-  /// history cannot exclude a step, and otherwise its start.
+  /// Only a later packet shows a step forward or a second clock.
   Result<> scan_packets() {
-    constexpr std::size_t kStartPacketCount = 256;
-    const bool finds_reversals = history_.get_clock_steps().has_unobserved_interval();
+    const ClockStepIndex& steps = history_.get_clock_steps();
     MixedClockDetector detector;
     InputFile file = get_file().reopen_input();
     Result<std::size_t> read_result;
@@ -101,15 +99,15 @@ class CaptureStampReader final : public StampReader {
     // read_events() stops at the same defect, and reports it.
     for (std::size_t number = 1; const auto packet = capture.read_packet().value_or(std::nullopt);
          ++number) {
-      detector.add_packet(packet->time_ns);
-      if (finds_reversals) {
+      detector.add_packet(packet->interface_index, packet->time_ns);
+      if (steps.has_unobserved_interval()) {
         reversals_.add_packet(number, packet->interface_index, packet->time_ns);
-      } else if (number == kStartPacketCount) {
-        break;
       }
     }
-    if (detector.has_mixed_clocks()) {
-      report_mixed_clocks("no packet has an interval");
+    has_mixed_clocks_ = detector.has_mixed_clocks(steps);
+    if (has_mixed_clocks_) {
+      get_summary().errors.push_back(fmt::format("{}: no packet has an interval: {}",
+                                                 file.get_path(), MixedClockDetector::kCause));
     }
     if (!read_result && read_result.error().kind == ErrorKind::kFailure) {
       return tl::unexpected(read_result.error());
@@ -117,21 +115,10 @@ class CaptureStampReader final : public StampReader {
     return {};
   }
 
-  void report_mixed_clocks(std::string_view effect) {
-    has_mixed_clocks_ = true;
-    get_summary().errors.push_back(
-        fmt::format("{}: {}: {}", get_file().get_path(), effect, MixedClockDetector::kCause));
-  }
-
   Result<> append_packet(EventBatch& batch, const CapturedPacket& packet,
                          const HostHistory::Window& window, SystemTimeRestamper::Cursor& cursor) {
     ++packet_count_;
     check_salvaged_bytes();
-    clock_detector_.add_packet(packet.time_ns);
-    if (clock_detector_.has_mixed_clocks() && !has_mixed_clocks_) [[unlikely]] {
-      report_mixed_clocks(fmt::format(
-          "some intervals before packet {} are wrong, and later packets have none", packet_count_));
-    }
     const std::uint64_t payload = event_id_column_ ? packet_count_ : batch.text.size();
     const std::int64_t preceding_ns = progress_.add_packet(packet.interface_index, packet.time_ns);
     const std::int64_t following_ns =
@@ -194,10 +181,6 @@ class CaptureStampReader final : public StampReader {
           get_file().get_path(), unknown_count_, packet_count_,
           history_.get_state_directory().string()));
     }
-    if (clock_detector_.needs_warning()) {
-      warnings.push_back(
-          fmt::format("{}: {}", get_file().get_path(), MixedClockDetector::kWarning));
-    }
     if (slew_warning_) {
       warnings.push_back(fmt::format("{}: {}", get_file().get_path(), *slew_warning_));
     }
@@ -211,7 +194,6 @@ class CaptureStampReader final : public StampReader {
   Result<std::optional<CapturedPacket>> next_packet_;
   CaptureProgress progress_;
   CaptureReversals reversals_;
-  MixedClockDetector clock_detector_;
   bool has_mixed_clocks_ = false;
   std::uint64_t packet_count_ = 0;
   std::uint64_t unknown_count_ = 0;

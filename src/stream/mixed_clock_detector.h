@@ -2,61 +2,77 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <optional>
 #include <string_view>
 #include <utility>
+#include <vector>
+
+#include "audit/clock_step_index.h"
 
 namespace curlew {
 
 /// Finds a capture in which some timestamps are from a NIC's clock on TAI, and the others from the
-/// system clock. Its times keep jumping ahead by the TAI offset, and then resume where they were.
-/// A step of the system clock or a concatenation of captures goes back once, by any amount.
+/// system clock. Its times go back by the TAI offset, less any idle time, without a step of the
+/// system clock. No timestamp shows which clock it is from, so the result applies to all packets.
 class MixedClockDetector {
  public:
   static constexpr std::string_view kCause =
-      "the timestamps alternate between two clocks about 37 s apart, as the system clock and a "
-      "NIC's clock on TAI do with tcpdump -j adapter_unsynced; capture with -j host";
-
-  static constexpr std::string_view kWarning =
-      "the timestamps jump ahead by about 37 s and back; unless the system clock was stepped, "
-      "those "
-      "in between are from a NIC's clock on TAI, and their intervals are wrong";
+      "the timestamps go back by about 37 s, or after a jump ahead by that much, and the history "
+      "has no such step, so they may be from two clocks: the system clock, and a NIC's clock on "
+      "TAI with tcpdump -j adapter_unsynced; capture with -j host, or split a concatenated capture";
 
   /// Packets are added in the order of the file.
-  void add_packet(std::int64_t time_ns) {
+  void add_packet(std::size_t interface_index, std::int64_t time_ns) {
+    has_several_interfaces_ |= interface_index != 0;
     const std::int64_t previous_ns = last_time_ns_ < 0 ? time_ns : last_time_ns_;
     last_time_ns_ = time_ns;
     if (const std::int64_t advance_ns = time_ns - previous_ns; advance_ns >= kMinOffsetNs) {
-      jump_start_ns_ = std::min(jump_start_ns_, previous_ns);
+      open_jump_ = open_jump_.value_or(Jump{previous_ns, time_ns});
     } else if (advance_ns < -kToleranceNs) [[unlikely]] {
-      // An idle time between the two packets makes the way back shorter than the offset.
-      const bool is_full_offset = -advance_ns >= kMinOffsetNs;
-      const bool resumes = time_ns >= std::exchange(jump_start_ns_, kNoJump) - kToleranceNs;
-      if (-advance_ns <= kMaxOffsetNs && (is_full_offset || resumes)) {
-        ++reversal_count_;
-        has_resumed_ |= resumes;
-        has_exact_excursion_ |= resumes && is_full_offset;
+      // An idle time between the two packets makes the reversal shorter than the offset.
+      const std::optional<Jump> jump = std::exchange(open_jump_, std::nullopt);
+      const bool resumes = jump && time_ns >= jump->from_ns - kToleranceNs;
+      if (-advance_ns <= kMaxOffsetNs && (-advance_ns >= kMinOffsetNs || resumes) &&
+          reversals_.size() < kMaxReversalCount) {
+        reversals_.push_back({previous_ns, time_ns});
+        reversed_jump_ = jump;
       }
     }
   }
 
-  [[nodiscard]] bool has_mixed_clocks() const { return reversal_count_ >= 2 && has_resumed_; }
-  /// One jump and its reversal can also be a step that was undone.
-  [[nodiscard]] bool needs_warning() const { return has_exact_excursion_ && !has_mixed_clocks(); }
+  /// `steps` is from the history of the capture's host.
+  [[nodiscard]] bool has_mixed_clocks(const ClockStepIndex& steps) const {
+    // The history may explain one jump and its reversal by an unsampled step. Every packet between
+    // them then gets no interval, which is also right for TAI.
+    if (reversals_.size() == 1 && reversed_jump_ && !open_jump_ && !has_several_interfaces_ &&
+        steps.may_hide_forward_step(reversed_jump_->to_ns, reversals_[0].to_ns)) {
+      return false;
+    }
+    return reversals_.size() == kMaxReversalCount ||
+           !std::ranges::all_of(reversals_, [&steps](const Jump& reversal) {
+             return steps.is_sampled_step(reversal.from_ns, reversal.to_ns);
+           });
+  }
 
  private:
+  struct Jump {
+    std::int64_t from_ns = 0;
+    std::int64_t to_ns = 0;
+  };
+
   /// Covers the disorder among interfaces, and one more leap second.
   static constexpr std::int64_t kToleranceNs = 1'100'000'000;
   static constexpr std::int64_t kTaiOffsetNs = 37'000'000'000;
   static constexpr std::int64_t kMinOffsetNs = kTaiOffsetNs - kToleranceNs;
   static constexpr std::int64_t kMaxOffsetNs = kTaiOffsetNs + kToleranceNs;
-
-  static constexpr std::int64_t kNoJump = INT64_MAX;
+  /// Limits the memory. This many reversals count as mixed clocks, whatever the history has.
+  static constexpr std::size_t kMaxReversalCount = 1000;
 
   std::int64_t last_time_ns_ = -1;
-  std::int64_t jump_start_ns_ = kNoJump;  ///< The time before a jump that has not gone back.
-  std::uint64_t reversal_count_ = 0;
-  bool has_resumed_ = false;
-  bool has_exact_excursion_ = false;
+  std::optional<Jump> open_jump_;      ///< The first jump ahead after the last reversal.
+  std::optional<Jump> reversed_jump_;  ///< The jump before the last of `reversals_`.
+  std::vector<Jump> reversals_;
+  bool has_several_interfaces_ = false;
 };
 
 }  // namespace curlew

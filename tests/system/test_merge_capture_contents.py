@@ -1,6 +1,7 @@
 """Tests `curlewctl merge` and `restamp` on captures with secrets or with a second clock."""
 
 import csv
+import random
 import struct
 from pathlib import Path
 
@@ -54,6 +55,11 @@ def test_restamp_warns_that_pcap_has_no_secrets(tmp_path: Path) -> None:
         (10**6, "TTSSTSS"),
         (10**6, "SSSTTSTS"),
         (3 * SECOND_NS, "STSSTS"),
+        (1000, "STS"),
+        (1000, "TTSS"),
+        (1000, "TSST"),
+        (3 * SECOND_NS, "STS"),
+        pytest.param(1000, "S" * 900 + "TSST" + "S" * 100, id="late"),
     ],
 )
 def test_no_interval_for_a_mix_of_system_times_and_tai(
@@ -73,24 +79,50 @@ def test_no_interval_for_a_mix_of_system_times_and_tai(
         assert [row["time_ns"] + row["wide_earliest_ns"] for row in rows] == [""] * expected_count
 
 
-def test_merge_reports_a_second_clock_that_starts_late(tmp_path: Path) -> None:
-    write_history(tmp_path, Block(0, 100))
-    times_ns = [
-        START_NS + index * 1000 + (index in {900, 950}) * TAI_OFFSET_NS for index in range(1000)
-    ]
+@pytest.mark.parametrize("command", ["merge", "restamp"])
+def test_sampled_step_back_by_the_tai_offset_is_no_second_clock(
+    tmp_path: Path, command: str
+) -> None:
+    write_history(
+        tmp_path,
+        Block(0, 50),
+        Block(50, 55, system_error_ns=TAI_OFFSET_NS),
+        Block(55, 200),
+    )
+    times_ns = [EPOCH_NS + second * SECOND_NS for second in (10, 91, 56, 150)]
     (tmp_path / "feed").write_bytes(encode_pcap((ns, make_frame("")) for ns in times_ns))
-    result = run_program("curlewctl", "merge", *OPTIONS, "feed", cwd=tmp_path)
-    assert (result.returncode, "two clocks" in result.stderr) == (2, True)
-    assert len(result.stdout.splitlines()) == 1001
+    result = run_program("curlewctl", command, *OPTIONS, "feed", cwd=tmp_path)
+    assert "two clocks" not in result.stderr
+    rows = list(csv.DictReader(result.stdout.splitlines()))
+    for index in (0, -1):
+        assert int(rows[index]["earliest_ns"]) <= times_ns[index] <= int(rows[index]["latest_ns"])
 
 
 @pytest.mark.parametrize("command", ["merge", "restamp"])
-def test_warns_of_one_jump_by_the_tai_offset(tmp_path: Path, command: str) -> None:
-    write_history(tmp_path, Block(0, 100))
-    times_ns = [START_NS, START_NS + TAI_OFFSET_NS + 1000, START_NS + 2000]
-    (tmp_path / "feed").write_bytes(encode_pcap((ns, make_frame("")) for ns in times_ns))
-    result = run_program("curlewctl", command, *OPTIONS, "feed", cwd=tmp_path)
-    assert "warning: feed: the timestamps jump ahead by about 37 s" in result.stderr
+@pytest.mark.parametrize("restart_second", [2, 90])
+def test_random_mix_with_tai_gives_no_wrong_interval(
+    tmp_path: Path, command: str, restart_second: int
+) -> None:
+    write_history(tmp_path, Block(0, restart_second), Block(restart_second + 1, 200))
+    generator = random.Random(38)
+    for _ in range(25):
+        gap_ns = generator.choice([1000, SECOND_NS, 4 * SECOND_NS])
+        clocks = "".join(generator.choices("ST", k=generator.randrange(4))) + "STS"
+        clocks += "".join(generator.choices("ST", k=generator.randrange(4)))
+        capture = PcapngEncoder()
+        interface_count = generator.choice([1, 2])
+        for index in range(interface_count):
+            capture.add_interface(identifier=index)
+        for index, clock in enumerate(clocks):
+            time_ns = START_NS + index * gap_ns + (clock == "T") * TAI_OFFSET_NS
+            capture.add_packet((clock == "T") % interface_count, time_ns, make_frame(""))
+        (tmp_path / "feed").write_bytes(capture.contents)
+        result = run_program("curlewctl", command, *OPTIONS, "feed", cwd=tmp_path)
+        assert result.stderr != "", clocks
+        for row in csv.DictReader(result.stdout.splitlines()):
+            true_ns = START_NS + (int(row.get("packet") or row["event_id"]) - 1) * gap_ns
+            earliest_ns = row["earliest_ns"] or row["wide_earliest_ns"]
+            assert earliest_ns == "" or int(earliest_ns) <= true_ns, (clocks, gap_ns)
 
 
 @pytest.mark.parametrize(

@@ -25,7 +25,7 @@ struct RestampOptions {
 
 /// Calls `read_input`, and indexes the history. Prints the history's defects. Unless
 /// `is_concurrent`, `read_input` may change the selection.
-Result<BatchRestamper> read_input_and_history(
+Result<IndexedHistory> read_input_and_history(
     const RestampOptions& options, ValueKind value_kind, bool is_concurrent,
     const std::function<Result<>(HistorySelection&)>& read_input) {
   HistorySelection selection = options.history;
@@ -49,7 +49,7 @@ Result<BatchRestamper> read_input_and_history(
   for (const std::string& defect : history.get_defects()) {
     fmt::print(stderr, "warning: {}\n", defect);
   }
-  return BatchRestamper(std::move(history));
+  return history;
 }
 
 Result<> print_counters(const RestampTable& table, BatchRestamper& restamper) {
@@ -130,9 +130,10 @@ Result<> restamp_csv(const RestampOptions& options, InputFile& file) {
     return {};
   };
   CURLEW_ASSIGN_OR_RETURN(
-      BatchRestamper restamper,
+      IndexedHistory history,
       read_input_and_history(options, has_counters ? ValueKind::kCounter : ValueKind::kSystemTime,
                              !file.get_raw_input().is_pipe() && !selects_boot, read_table));
+  BatchRestamper restamper(std::move(history));
   const Result<> printed = (has_counters ? print_counters : print_system_times)(*table, restamper);
   if (const auto& alias = table->get_boot_id_alias()) {
     fmt::print(stderr,
@@ -162,17 +163,15 @@ Result<> restamp_capture(const RestampOptions& options, InputFile file) {
   Result<> read_result;
   const auto read_table = [&](const HistorySelection& /*selection*/) -> Result<> {
     read_result = capture.read_timestamps(table);
-    if (table.get_clock_detector().has_mixed_clocks()) {
-      return make_input_error("{}: {}", options.input_path, MixedClockDetector::kCause);
-    }
-    if (table.get_clock_detector().needs_warning()) {
-      fmt::print(stderr, "warning: {}: {}\n", options.input_path, MixedClockDetector::kWarning);
-    }
     return table.get_row_count() == 0 ? read_result : Result<>();
   };
   CURLEW_ASSIGN_OR_RETURN(
-      BatchRestamper restamper,
+      IndexedHistory history,
       read_input_and_history(options, ValueKind::kSystemTime, is_regular_file, read_table));
+  if (table.get_clock_detector().has_mixed_clocks(history.get_clock_steps())) {
+    return make_input_error("{}: {}", options.input_path, MixedClockDetector::kCause);
+  }
+  BatchRestamper restamper(std::move(history));
   CURLEW_ASSIGN_OR_RETURN(const std::size_t unconverted_count,
                           capture.write_output(table, restamper));
   std::vector<std::string> messages;

@@ -188,7 +188,7 @@ void RestampTable::add_row(RestampValue value, std::string_view carried_fields) 
 }
 
 void RestampTable::add_packet(RestampValue value, std::string_view carried_fields) {
-  clock_detector_.add_packet(value.value);
+  clock_detector_.add_packet(value.interface_index, value.value);
   value.preceding_ns = progress_.add_packet(value.interface_index, value.value);
   reversals_.add_packet(values_.size(), value.interface_index, value.value);
   add_row(value, carried_fields);
