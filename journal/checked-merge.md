@@ -30,8 +30,17 @@ including the estimates and the slices' warnings. `damaged_stamps_test.cpp` and 
 | The new CSV columns | Last, and present by the inputs' formats | Before `source`, which was built first, moves `cut -f6`. Columns that depend on the events would fail a reader on a healthy day. |
 | Slices of version 3 | Read from the widest declared bound before the slice to as far after it | Searching for the nearest synchronized event, as in version 2, would decode a whole detour. |
 | Events before the first estimate | The merge dates them from the writer's first estimate, or else the boot's | The writer cannot, because a finished file never changes. |
-| Two clocks in a capture | Two jumps by the TAI offset and back are an error, and one is a warning | One as an error refused a test's undone step of 38 s. Any reversal as an error would refuse `mergecap -a`. |
+| Two clocks in a capture | Read all timestamps first. A reversal by the TAI offset is an error, unless the history explains it by a step. The extra pass adds about 20% CPU time (8.6 million packets to pcapng: 3.5 to 3.8 s before, 4.2 to 4.5 s after). | Checking 256 packets first, and only warning of one jump, wrote wrong intervals. Any reversal as an error would refuse `mergecap -a`. |
 | A packet outside the history | A sorted search of its own boot's clock samples | The exponential forward search skipped a 3 s run of the daemon. |
+
+## Independent test
+
+A separate encoder of version 3 and a checker against true times ran about 900 random merges with slices, compression and damage. They found:
+
+- A slice omitted backdated events behind a defect and exited with 0, because it skipped by the times before the defect. It now reads such a file from its start.
+- With `--salvage`, a changed file index in an unchecked header made the file a "copy", and a changed magic number stopped the merge. So did a file of under 12 bytes.
+- A slice that ends before a truncation cannot know of late events in the lost part. This stays as a limit: an error for every
+  file without an end record would also fail each slice of a running writer.
 
 ## Speed and memory
 

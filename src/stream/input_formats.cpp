@@ -85,8 +85,8 @@ OpenedReader open_detected_format(InputFile file, ReaderContext& context) {
   }
   const std::string expected_prefix(reinterpret_cast<const char*>(&kHeader),
                                     offsetof(stamp_format::FileHeader, checksum));
-  return prefix == expected_prefix ? open_block_stamps(std::move(file), context)
-                                   : open_record_stamps(std::move(file), context);
+  return expected_prefix.starts_with(prefix) ? open_block_stamps(std::move(file), context)
+                                             : open_record_stamps(std::move(file), context);
 }
 
 }  // namespace

@@ -9,7 +9,6 @@
 namespace curlew {
 
 struct StampRecord {
-  static constexpr std::uint32_t kMaxDistanceNs = 4'000'000'000;
   // Values of `earliest_distance_ns` that mark other kinds of record.
   static constexpr std::uint32_t kUnsynchronized = 0xffff'ffff;
   static constexpr std::uint32_t kEnd = 0xffff'fffe;

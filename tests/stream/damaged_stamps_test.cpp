@@ -116,6 +116,25 @@ TEST_F(DamagedStampsTest, EveryTruncationOfVersion3KeepsTheWholeBlocks) {
   EXPECT_TRUE(has_error);
 }
 
+TEST_F(DamagedStampsTest, TruncationInsideTheVersionStopsNoOtherInput) {
+  add_rows("1,1,1\n");
+  paths.emplace_back();
+  for (std::size_t size = 1; size < 16; ++size) {
+    paths[1] = directory.write_file("feed", encode_events(InputFormat::kVersion3).substr(0, size));
+    ASSERT_THAT(merge_files(), testing::HasSubstr("\n1,1,1,")) << size;
+    EXPECT_THAT(summary.sources[1].defect, testing::HasSubstr("truncated"));
+  }
+}
+
+TEST_F(DamagedStampsTest, OnlyASliceThatReachesATruncationReportsIt) {
+  const std::string contents = encode_events(InputFormat::kVersion3);
+  paths = {directory.write_file("feed", contents.substr(0, contents.size() / 2))};
+  merge_files({.slice = {.last_ns = 10'000}});
+  EXPECT_EQ(summary.sources[0].defect, "");
+  merge_files({.slice = {.first_ns = 10'001}});
+  EXPECT_THAT(summary.sources[0].defect, testing::HasSubstr("truncated"));
+}
+
 TEST_F(DamagedStampsTest, OmitsARecordOfVersion2ThatAPowerLossTore) {
   // The sector boundaries at 512 and 1,024 bytes are 8 and 16 bytes into a record.
   for (const auto& [durable_size, expected_count] : {std::pair{512U, 16U}, {1024U, 37U}}) {
