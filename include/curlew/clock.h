@@ -94,6 +94,9 @@ class CURLEW_EXPORT Clock {
   /// Looks for the page file now, with system calls, and returns the outcome.
   PageState attach_page() const;
 
+  /// Internal. Shares the page of `other`, a clock of the same directory, if this one has none.
+  [[gnu::visibility("hidden")]] void adopt_page(const Clock& other) const;
+
   /// Internal. As the function of that name in client/recorded_span.h, on the current page.
   [[nodiscard, gnu::visibility("hidden")]] RecordedSpan find_recorded_span(
       std::uint64_t counter) const noexcept;
@@ -178,6 +181,7 @@ class CURLEW_EXPORT Clock {
   }
   [[nodiscard, gnu::visibility("hidden")]] Attachments& get_attachments() const noexcept;
   [[gnu::visibility("hidden")]] bool retry_attachment() const noexcept;
+  [[gnu::visibility("hidden")]] void store_current_page() const noexcept;
 
   mutable std::atomic<const ClockPage*> page_;
   /// The negation is part of the ABI: it sends an inline read that lacks the check for a deleted

@@ -259,6 +259,19 @@ class __attribute__((visibility("hidden"))) Clock::Attachments : public PageIden
     return PageState::kAttached;
   }
 
+  /// Returns whether it has replaced a missing or unusable page with that of `other`.
+  bool adopt_page(const Attachments& other) {
+    const Attachment* source = other.get_current();
+    if (is_usable(get_current()) || !is_usable(source)) {
+      return false;
+    }
+    auto* const attachment =
+        new Attachment{source->mapping, source->counter,      source->counter_key,
+                       source->is_tsc,  source->vmclock_path, source->disruption_marker};
+    attachment->predecessor.reset(current_.exchange(attachment));
+    return true;
+  }
+
  private:
   Attachments() = default;
 
@@ -314,6 +327,17 @@ Clock::Attachments& Clock::get_attachments() const noexcept {
 PageState Clock::attach_page() const {
   const CancellationDeferral deferral;
   const PageState state = get_attachments().attach_page();
+  store_current_page();
+  return state;
+}
+
+void Clock::adopt_page(const Clock& other) const {
+  if (get_attachments().adopt_page(other.get_attachments())) {
+    store_current_page();
+  }
+}
+
+void Clock::store_current_page() const noexcept {
   // Repeats if another thread attached meanwhile, so that the last store is the current page.
   for (const Attachment* stored = nullptr; stored != get_attachments().get_current();) {
     stored = get_attachments().get_current();
@@ -322,7 +346,6 @@ PageState Clock::attach_page() const {
     page_ = &stored->get_page();
     negated_tsc_key_ = stored->is_tsc ? 0 - stored->counter_key : kUnmatchableKey;
   }
-  return state;
 }
 
 bool Clock::retry_attachment() const noexcept {

@@ -24,6 +24,8 @@ class ClockFollower {
 
   [[nodiscard]] const std::filesystem::path* get_directory() const { return directory_; }
   [[nodiscard]] std::uint64_t read_counter() const { return clock_.read_counter(); }
+  /// The process may be unable to open the page again, as after chroot() or setuid().
+  void adopt_page(const Clock& clock) const { clock_.adopt_page(clock); }
 
   /// Reads the counter beside the raw clock. The functions below apply to counter values that had
   /// passed by then.

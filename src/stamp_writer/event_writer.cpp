@@ -74,6 +74,7 @@ int EventWriter::select_producer_clock(const std::filesystem::path* directory) {
         found != producer_clocks_.end() ? &*found : &producer_clocks_.emplace_back(directory);
     default_clock_ = producer_clock_;
     producer_directory_ = directory;
+    adopted_directory_ = nullptr;
   });
 }
 
@@ -99,6 +100,11 @@ int EventWriter::append_counter(const Clock& clock, std::uint64_t counter, Sourc
   if (const int error_number = select_producer_clock(clock.get_runtime_directory());
       error_number != 0) {
     return error_number;
+  }
+  if (counter != 0 && adopted_directory_ != clock.get_runtime_directory() &&
+      producer_clock_ != nullptr) {
+    run_action([&] { producer_clock_->adopt_page(clock); });  // push_event() returns the error.
+    adopted_directory_ = producer_directory_;
   }
   return push_event(value, event_id, {.clock = counter != 0 ? producer_clock_ : nullptr}, source);
 }

@@ -89,7 +89,7 @@ class EventWriter {
     return buffer_.has_reserved_space() && error_number_.load(std::memory_order_relaxed) == 0;
   }
   [[nodiscard, gnu::always_inline]] bool can_push_counter(const Clock& clock) const {
-    return clock.get_runtime_directory() == producer_directory_ && can_push_event();
+    return clock.get_runtime_directory() == adopted_directory_ && can_push_event();
   }
   [[gnu::always_inline]] int push_event(std::uint64_t value, std::uint64_t event_id,
                                         BufferedEvent::Detail detail, Source source,
@@ -124,6 +124,8 @@ class EventWriter {
   std::atomic<int> error_number_ = 0;
   const std::filesystem::path* producer_directory_ = nullptr;
   ClockFollower* producer_clock_ = nullptr;
+  /// `producer_directory_`, once `producer_clock_` has been offered the page of the caller's clock.
+  const std::filesystem::path* adopted_directory_ = nullptr;
   const std::uint64_t capacity_;
   const bool waits_when_full_;
   std::optional<BufferedEvent> refused_event_;  ///< Not yet counted: the caller may retry it.

@@ -232,6 +232,23 @@ TEST_F(EventTimeTest, EachEventUsesItsOwnClockWhichMayBeClosed) {
   EXPECT_EQ(file.blocks.back().header.totals.clock_id, 0U);
 }
 
+// The path does not name the page after chroot(), setns() or the loss of a permission either.
+TEST_F(EventTimeTest, EventGetsTheAnswerOfItsClockIfThePageCannotBeOpenedAgain) {
+  create_page().publish_time();
+  std::filesystem::rename(runtime_directory.get_path() / kClockPageFileName,
+                          runtime_directory.get_path() / "renamed");
+  path = directory.get_path() / "b.stamps";
+  ASSERT_FALSE(writer.create_file(path));
+  ASSERT_TRUE(clock.now());
+  writer.append_stamp(clock.now(), 0);
+  writer.append_event(clock, 1);
+  writer.append_event(clock, 2, clock.read_counter());
+  EXPECT_THAT(close_and_decode().events,
+              testing::AllOf(
+                  testing::SizeIs(3),
+                  testing::Each(testing::Field(&RecordedEvent::kind, EventKind::kSynchronized))));
+}
+
 TEST_F(EventTimeTest, StalledDiskDoesNotLetACounterExpire) {
   create_page().publish_time();
   std::atomic<bool> is_stalled = true;
