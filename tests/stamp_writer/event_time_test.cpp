@@ -127,6 +127,19 @@ TEST_F(EventTimeTest, CounterThatHasNotPassedGetsNoInterval) {
   EXPECT_EQ(events.at(1).kind, EventKind::kAppendEstimate);
 }
 
+TEST_F(EventTimeTest, CounterThatThePageNoLongerCoversKeepsAnEstimate) {
+  create_page();
+  publish_bound(100'000);
+  const std::uint64_t counter = clock.read_counter();
+  for (std::uint64_t count = 0; count < kSegmentRingSize; ++count) {
+    publish_bound(100'000);
+  }
+  writer.append_event(clock, 0, counter);
+  const RecordedEvent event = close_and_decode().events.at(0);
+  EXPECT_EQ(event.kind, EventKind::kEstimate);
+  EXPECT_LE(std::abs(event.stamp.time_ns - page->get_true_time_ns(counter)), 1000);
+}
+
 TEST_F(EventTimeTest, EventsBeforeTheFirstEstimateArePlacedBackwardFromIt) {
   std::vector<std::int64_t> raw_limits_ns{read_raw_clock_ns()};
   for (const bool has_page : {false, true}) {

@@ -1,6 +1,7 @@
 """The stamp writer with a failing or stalled disk, and at the end of its process."""
 
 import os
+import struct
 import subprocess
 import sys
 from pathlib import Path
@@ -8,6 +9,7 @@ from pathlib import Path
 import pytest
 from namespaces import requires_mount_namespace
 from programs import SOURCE_DIRECTORY, run_program, start_program
+from record_stamp_files import encode_stamps
 from test_stamp_writer import PREAMBLE, merge_event_ids, run_script
 from test_stamp_writer_lifetime import compile_program
 
@@ -143,6 +145,19 @@ sys.exit("close() succeeded")
     assert "the writer was still running after this file" in result.stderr
 
 
+@pytest.mark.parametrize("file_number", [None, 0])
+def test_files_of_version_2_with_colliding_identifiers_are_not_copies(
+    tmp_path: Path, file_number: int | None
+) -> None:
+    suffix = "" if file_number is None else ".00000000"
+    paths = [tmp_path / f"feed{event_id}{suffix}" for event_id in (2, 3)]
+    for event_id, path in enumerate(paths, 2):
+        path.write_bytes(encode_stamps([event_id], writer_id=7, file_number=file_number))
+    assert merge_event_ids(*paths) == ([2, 3], True)
+    if file_number is None:
+        assert "from 2 sources" in run_program("curlewctl", "merge", *paths).stderr
+
+
 # Prints the number of confirmed events after each flush, and the error that ends the appends.
 APPEND_UNDER_LOAD = """
 #include <curlew/stamp_writer.h>
@@ -196,6 +211,46 @@ def test_full_disk_under_load_loses_no_confirmed_event(tmp_path: Path, disk_size
     result = run_program("/usr/bin/unshare", "--mount", "sh", "-ec", script, cwd=tmp_path)
     assert (result.returncode, result.stderr) == (0, "No space left on device")
     check_confirmed_events(tmp_path / "copy", int(result.stdout.split()[-1]))
+
+
+def read_synced_bytes(path: Path) -> bytes:
+    """Returns the bytes that the file's name or its last block header declares durable."""
+    contents = path.read_bytes()
+    if ".open" not in path.name:
+        return contents
+    offset, synced_size = 128, 0
+    while offset + 112 <= len(contents):
+        payload_size, synced_size = struct.unpack_from("<12xI56xQ", contents, offset)
+        offset += 112 + payload_size
+    return contents[:synced_size]
+
+
+@requires_mount_namespace
+@pytest.mark.skipif(not os.path.exists("/dev/loop-control"), reason="there is no loop device")
+@pytest.mark.parametrize(("seed", "data_mode"), [(1, "ordered"), (2, "writeback")])
+def test_power_loss_on_ext4_under_load_loses_no_confirmed_event(
+    tmp_path: Path, seed: int, data_mode: str
+) -> None:
+    """A copy of a mounted file system's image lacks the writes that are only in the page cache."""
+    compile_program(tmp_path, APPEND_UNDER_LOAD)
+    script = f"""
+        mkdir disk; truncate -s 128m image; mkfs.ext4 -q -b 4096 -E lazy_itable_init=0 image
+        mount -o loop,commit=600,data={data_mode} image disk
+        ./a.out {seed} disk/feed.stamps | head -n 80 >/dev/null
+        cp image cut-image; cp -r disk before; umount disk
+        mount -o loop cut-image disk; cp -r disk after; rm image cut-image"""
+    result = run_program("/usr/bin/unshare", "--mount", "sh", "-ec", script, cwd=tmp_path)
+    assert result.returncode == 0, result.stderr
+    recovered_paths = sorted((tmp_path / "after").glob("*.stamps"))
+    recovered_contents = {path.name.split(".")[1]: path.read_bytes() for path in recovered_paths}
+    for path in (tmp_path / "before").glob("*.stamps"):
+        contents = recovered_contents.get(path.name.split(".")[1], b"")
+        assert contents.startswith(read_synced_bytes(path)), path.name
+    finished_paths = [path for path in recovered_paths if ".open" not in path.name]
+    finished_ids, is_complete = merge_event_ids(*finished_paths)
+    assert is_complete
+    assert finished_ids == list(range(len(finished_ids)))
+    assert merge_event_ids(*recovered_paths)[0][: len(finished_ids)] == finished_ids
 
 
 # The failing thread becomes SCHED_IDLE on the caller's processor, so the flush that waits for its
