@@ -65,6 +65,10 @@ an estimate exists would have broken `flush_file`.
 | A call that bypasses the PLT | No gain |
 | A counter from `read_counter_unordered()`, which the caller can choose | 0.44 |
 
+A second test, at a load of 3, alternated runs of 40,000 calls and gave 0.90 to 0.96, so the target of 0.9 is missed on that processor (AMD EPYC). The fast path has about 35
+instructions and no stack frame. The checks after the counter read gave 0.89 to 0.95, and no check but that for space 0.87 to 0.95. `rdtscp` gave 0.88 to 0.94,
+which does not pay for a test of the processor's features.
+
 The unordered read is not the default. It can precede the load that observed the event, so the file would lose its clock identifier, and the events of
 one host would be ordered only by their intervals.
 
@@ -85,6 +89,19 @@ A watermark that cannot be written is completed before the next write. Otherwise
 `fork` still writes the buffer first, because a parent often ends with `_exit`. It holds no lock while the process is copied.
 
 Kept: the numbering of rotated files, about 280 lines, whose guarantees are documented; and `OwnedDescriptor`, which the converter needs anyway.
+
+## Independent test
+
+| Fault | Cause | Test |
+| --- | --- | --- |
+| `flush_file` confirmed events that a full disk had refused, in 11 of 200 flushes that met a failing background write | The write thread released its lock before it recorded the error | `test_flush_does_not_confirm_the_events_of_a_failing_background_write` |
+| Buffered events were up to 8,500 s off after a restart of the daemon on another counter; now under 1 ms | Values of the old counter were converted with the new page | `ValuesOfThePreviousCounterKeepTheirEstimateAfterAChangeOfCounter` |
+| After `chroot`, `append_event` recorded no time although `now()` answered | The writer opened the page again by its path | `EventGetsTheAnswerOfItsClockIfThePageCannotBeOpenedAgain` |
+
+For the second, a tag in each event would have cost the append a load, and cannot tell the counter of a captured value. The writer takes the counter on which the value is more recent.
+
+No fault showed in 24 power losses of ext4 on a loop device with four writers each, or in 400 damaged files. On real daemons, no interval excluded true time through kills, pauses,
+a detour with two liars, and deleted pages. Events from 20 s before the first estimate were placed within 0.26 ms; that error grows with their age, because the rate is that of the first second.
 
 ## Bugs
 
