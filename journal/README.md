@@ -3,7 +3,22 @@
 Each `bug-*.md` file describes one bug: who found it, its cause, the fix and its cost, and its test. An open bug names its expected
 failure. Every other file records one design decision, with the options that were tried.
 
+## Redesigns since release 0.5.0
+
+Each entry lists the bugs that it closes.
+
+| Subject | Entries |
+| --- | --- |
+| Recorded events | [wide-publication](wide-publication.md), [stamp-format-3](stamp-format-3.md), [checked-merge](checked-merge.md) |
+| Votes and server errors | [votes-from-configuration](votes-from-configuration.md), [declared-healthy-state](declared-healthy-state.md) |
+| The bound | [bound-replay](bound-replay.md), [carried-interval-directory](carried-interval-directory.md), [honest-width](honest-width.md) |
+| Restarts | [tagged-calibration](tagged-calibration.md), [clock-guards](clock-guards.md) |
+| The audit | [audit-evidence](audit-evidence.md) |
+| The result store | [majority-store](majority-store.md) |
+
 ## Bugs on record in release 0.4.0
+
+The outcomes are those of release 0.5.0.
 
 The letters stand for wrong answers, lost data, hangs and outages, security, weakened tests, weakened promises, and other promises.
 
