@@ -77,6 +77,18 @@ groups:
             {{ $value }} hosts do not use {{ $labels.server }}: {{ $labels.verdict }}.
             See curlewctl sources.
 
+      # CurlewServerRejected misses entries that are both polled and share a vote.
+      - alert: CurlewServerDuplicate
+        expr: |
+          count by (site) (
+            curlew_alarm{kind="duplicate_server"} == 1 and curlew_alarm offset 15s == 1
+            unless min_over_time(curlew_alarm{kind="duplicate_server"}[15s]) == 0)
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            {{ $value }} hosts have fewer votes than configured, because entries may be one machine.
+            See curlewctl sources.
+
       - alert: CurlewRouteLonger
         expr: |
           count by (server, site) (
