@@ -4,7 +4,7 @@ import json
 from pathlib import Path
 
 import pytest
-from history_files import SECOND_NS, Block, format_period
+from history_files import SECOND_NS, Block, format_period, write_history
 from programs import run_program
 
 DAY_S = 86_400
@@ -316,3 +316,38 @@ def test_backup_of_an_earlier_release_counts_among_files_without_an_estimate(
     )
     report = run_audit(*format_period(0, 1100), "--state-dir", host)
     assert (report["proved_ns"], report["contradicted_ns"]) == (190 * SECOND_NS, 0)
+    # A backup of another boot in the live directory is read in the order of the file numbers.
+    assert (report["unsynchronized_ns"], report["gap_ns"]) == (100 * SECOND_NS, 810 * SECOND_NS)
+    assert count_interruptions(report) == {"reboot": 3}
+
+
+@pytest.mark.parametrize("names", [("live", "backup"), ("backup", "live")])
+def test_backup_directory_is_ordered_among_files_without_an_estimate(
+    tmp_path: Path, names: tuple[str, str]
+) -> None:
+    write_files(
+        tmp_path / "live/host",
+        make_blocks(1000, 1010, has_estimate=False, system_error_ns=-DAY_S * SECOND_NS),
+        make_blocks(1010, 1100),
+    )
+    write_files(
+        tmp_path / "backup/host", make_blocks(0, 100, boot_id="backup"), make_outage(100, 200, 0)
+    )
+    report = run_audit(*(f"--state-dir={tmp_path / name}/host" for name in names))
+    assert report["duration_ns"] == 1100 * SECOND_NS
+    assert count_interruptions(report) == {"reboot": 2}
+
+
+@pytest.mark.parametrize(("corrupt_end_index", "expected_exit_code"), [(19, 3), (20, 0)])
+def test_step_counts_unless_every_later_block_is_corrupt(
+    tmp_path: Path, corrupt_end_index: int, expected_exit_code: int
+) -> None:
+    blocks = make_blocks(0, 100, served_error_ns=SECOND_NS) + make_blocks(100, 200)
+    encoded_blocks = [bytearray(block.encode_block()) for block in blocks]
+    for encoded_block in encoded_blocks[10:corrupt_end_index]:
+        encoded_block[-1] ^= 1
+    host = write_history(tmp_path, *map(bytes, encoded_blocks))
+    options = ("--json", "--fail-on-violation", *format_period(10, 20))
+    result = run_program("curlewctl", "audit", "--state-dir", host, *options)
+    assert result.returncode == expected_exit_code
+    assert len(json.loads(result.stdout)["defects"]) == corrupt_end_index - 10
