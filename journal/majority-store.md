@@ -60,6 +60,11 @@ had two. The gain in latency was not split between these.
   cases of `test_results_damage.py` found it. The list is now filtered by each row's own run id.
 - The benchmark first showed that 0.5.0 never recovers. That was the benchmark: process 1 of its
   namespace reaped no orphan, and Patroni waited for a zombie.
+- An independent model tester flipped random bits in one of three SQLite files. A damaged `store_count`
+  was copied to the intact stores by the next repair, after which every list failed, even with the damaged
+  file replaced. A count above the number of names is now reported as damage of that store. A damaged key
+  made `results repair` fail without naming the store to replace.
+- `store_faults.py` first had disks of 200 MB, which PostgreSQL's log of up to 1 GB filled without a fault.
 
 ## Costs
 
@@ -67,8 +72,8 @@ had two. The gain in latency was not split between these.
 - A store that PostgreSQL or SQLite itself can no longer read is not rebuilt automatically. The operator
   restarts it empty, and the next command fills it. Until then it counts as the one store that is behind.
 - Damage inside a payload is found when the batch is read, or by `results repair`.
-- A read verifies each batch in every store. Listing 2,000 runs took 0.5 s in 0.5.0's one file, and takes
-  0.9 s in one file and 3.0 s in three.
+- A read verifies each batch in every store, with one query for each, in sequence.
+  Listing 2,000 runs took 0.5 s in 0.5.0's one file, and takes 0.9 s in one file and 3.0 s in three.
 
 ## Closed
 

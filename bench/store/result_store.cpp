@@ -35,6 +35,16 @@ std::uint32_t parse_column(const std::string& text) {
   return parse_integer<std::uint32_t>(text).value_or(0);
 }
 
+/// Returns an upper bound for the result of join_names(), because a name can contain the separator.
+std::size_t count_names(const std::string& joined_names) {
+  std::size_t name_count = 1;
+  for (std::size_t offset = joined_names.find(", "); offset != std::string::npos;
+       offset = joined_names.find(", ", offset + 1)) {
+    ++name_count;
+  }
+  return name_count;
+}
+
 /// Each row has the columns of get_key_columns(), and optionally the row id.
 std::vector<BatchReference> parse_references(const std::vector<SqlRow>& rows) {
   std::vector<BatchReference> references;
@@ -280,7 +290,16 @@ Result<RunStores> ResultStore::read_largest_store_set() {
   CURLEW_ASSIGN_OR_RETURN(const std::vector<SqlRow> rows,
                           run_query("SELECT store_count, store_names FROM curlew_run_stores"
                                     " ORDER BY store_count DESC, run_id DESC LIMIT 1"));
-  return rows.empty() ? RunStores{} : RunStores{parse_column(rows[0][0]), rows[0][1]};
+  if (rows.empty()) {
+    return {};
+  }
+  // The row has no checksum, and a repair would copy a damaged count to intact stores.
+  const RunStores stores{parse_column(rows[0][0]), rows[0][1]};
+  if (stores.store_count > count_names(stores.store_names)) {
+    return make_input_error("{}: curlew_run_stores is damaged: store_count is {} for \"{}\"", name_,
+                            stores.store_count, stores.store_names);
+  }
+  return stores;
 }
 
 Result<> ResultStore::check_integrity() {

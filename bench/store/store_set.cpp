@@ -313,6 +313,16 @@ void StoreSet::flush_repairs() {
   }
 }
 
+StoreLocations StoreSet::list_stores_with_key(const BatchKey& key) const {
+  StoreLocations locations;
+  for (const Member& member : members_) {
+    if (std::ranges::binary_search(member.references, key, {}, &BatchReference::key)) {
+      locations.push_back(member.location);
+    }
+  }
+  return locations;
+}
+
 Result<std::int64_t> StoreSet::scrub_stores() {
   std::int64_t batch_count = 0;
   std::int64_t damaged_count = 0;
@@ -320,7 +330,8 @@ Result<std::int64_t> StoreSet::scrub_stores() {
     for (const BatchKey& key : list_batch_keys(run_id)) {
       ++batch_count;
       if (!read_batch(key)) {
-        print_log_line(describe_batch(key) + " is damaged in every store that has it");
+        print_log_line(fmt::format("{} is damaged in every store that has it: {}",
+                                   describe_batch(key), join_names(list_stores_with_key(key))));
         ++damaged_count;
       }
     }

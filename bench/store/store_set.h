@@ -85,6 +85,7 @@ class StoreSet {
   static Result<> list_starts(Member& member, const std::vector<std::string>& run_ids);
   void list_references(const std::string& run_id);
   bool has_equal_copies(const BatchKey& header_key) const;
+  StoreLocations list_stores_with_key(const BatchKey& key) const;
   void repair_run(const std::string& run_id);
   Result<> check_aliases() const;
   static std::optional<Batch> read_intact_copy(Member& member, const BatchKey& key);

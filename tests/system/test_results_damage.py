@@ -1,12 +1,15 @@
-"""One of the two PostgreSQL stores that have a batch is damaged."""
+"""One of the two stores that have a batch is damaged."""
 
+import contextlib
 import re
+import sqlite3
 from pathlib import Path
 
 import pytest
-from postgres_nodes import Cluster, damage_page
+from postgres_nodes import Cluster, damage_page, run_query
 from programs import run_program, wait_until
 from recorded_runs import (
+    SELECT_BATCHES,
     record_run,
     run_bench,
     show_run,
@@ -99,3 +102,54 @@ def test_damage_to_one_of_two_copies_loses_no_batch(
         run_bench(tmp_path, "results", "repair", *cluster.options)
     for option in cluster.options:
         assert [show_run(tmp_path, score["run_id"], option) for score in scores] == scores
+
+
+def test_commits_after_a_damaged_log_record_are_restored(cluster: Cluster, tmp_path: Path) -> None:
+    """PostgreSQL takes the damaged record for the end of its log, and reports no error."""
+    cluster.kill_node(2)
+    record_run(tmp_path, "first", *cluster.options)
+    cluster.query_as_superuser(0, "CHECKPOINT")
+    ((name, offset),) = cluster.query_as_superuser(
+        0, "SELECT * FROM pg_walfile_name_offset(pg_current_wal_insert_lsn() + 1000)"
+    )
+    score = record_run(tmp_path, "second", *cluster.options)
+    batches = set(run_query(cluster.urls[0], SELECT_BATCHES))
+    cluster.kill_node(0)
+    path = cluster.get_data_directory(0) / "pg_wal" / name
+    contents = bytearray(path.read_bytes())
+    # One byte alone can be the padding between two records.
+    for index in range(int(offset), int(offset) + 8):
+        contents[index] ^= 1
+    path.write_bytes(contents)
+    cluster.resume_nodes()
+    assert set(run_query(cluster.urls[0], SELECT_BATCHES)) < batches
+
+    assert show_run(tmp_path, *cluster.options) == score
+    for url in cluster.urls:
+        assert set(run_query(url, SELECT_BATCHES)) == batches
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "UPDATE curlew_run_stores SET store_count = 67",
+        "UPDATE curlew_batches SET sequence = 125 WHERE sequence = 61",
+        "UPDATE curlew_batches SET run_id = 'sun' WHERE sequence = 61",
+    ],
+)
+def test_repair_names_the_damaged_store_and_succeeds_once_it_is_replaced(
+    tmp_path: Path, statement: str
+) -> None:
+    options = ("--results=a.db", "--results=b.db", "--results=later/c.db")
+    score = record_run(tmp_path, "run", *options)
+    (tmp_path / "later").mkdir()
+    with contextlib.closing(sqlite3.connect(tmp_path / "a.db")) as database, database:
+        database.execute(statement)
+    assert show_run(tmp_path, "run", *options) == score
+
+    result = run_program("curlew-bench", "results", "repair", *options, cwd=tmp_path)
+    assert result.returncode == 1
+    assert re.search(r"a\.db: curlew_run_stores is damaged|has it: a\.db\n", result.stderr)
+    (tmp_path / "a.db").unlink()
+    run_bench(tmp_path, "results", "repair", *options)
+    assert show_run(tmp_path, *options) == score

@@ -118,6 +118,30 @@ def test_session_that_blocks_one_store_blocks_no_commit(
         session.kill()
 
 
+def test_disk_of_an_earlier_set_of_stores_hides_no_batch(cluster: Cluster, tmp_path: Path) -> None:
+    scores = [record_run(tmp_path, "earlier", *cluster.options)]
+    old_disk = cluster.directory / "earlier-set"
+    cluster.copy_disk(0, old_disk)
+    for index in NODE_INDEXES:
+        cluster.replace_disk(index, cluster.directory / f"initial{index}")
+    cluster.resume_nodes()
+    cluster.kill_node(2)
+    scores.append(record_run(tmp_path, "later", *cluster.options))
+    cluster.replace_disk(0, old_disk)
+    cluster.resume_nodes()
+    assert show_run(tmp_path, "--last=2", *cluster.options) == scores
+
+
+def test_backup_names_a_store_that_never_answers_and_copies_the_others(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    score = record_run(tmp_path, "run", *cluster.options)
+    cluster.pause_node(0)
+    errors = run_bench(tmp_path, "results", "deliver", *cluster.urls, exit_code=2)
+    assert f"port={cluster.ports[0]} dbname=curlew: the server does not answer" in errors
+    assert show_run(tmp_path) == score
+
+
 def test_two_aliases_of_one_store_are_refused(cluster: Cluster, tmp_path: Path) -> None:
     record_run(tmp_path, "first", *cluster.options)
     record_run(tmp_path, "local")
@@ -172,3 +196,15 @@ def test_backup_needs_every_store_and_restores_lost_ones(cluster: Cluster, tmp_p
     cluster.resume_nodes()
     run_bench(tmp_path, "results", "deliver", "backup.db", *cluster.options)
     assert show_run(tmp_path, *cluster.options) == score
+
+
+def test_mistyped_path_counts_as_an_empty_store(tmp_path: Path) -> None:
+    """A stated limit: two such paths exceed the one store that may be behind."""
+    options = ("--results=a.db", "--results=b.db", "--results=c.db")
+    first_score = record_run(tmp_path, "first", *options)
+    second_score = record_run(tmp_path, "second", *options[:2], "--results=down/c.db")
+    mistyped_options = ("--results=x.db", "--results=y.db", options[2])
+    assert_read_may_lack_batches(tmp_path, "results", "show", *mistyped_options)
+    assert show_run(tmp_path, *mistyped_options) == first_score
+    assert show_run(tmp_path, "--results=z.db", *options[1:]) == second_score
+    assert show_run(tmp_path, *options) == second_score
