@@ -289,6 +289,16 @@ TEST_F(UndeclaredBoundTest, HoldsTrueTimeWhileAFalseDeclarationMakesAnswersWrong
   EXPECT_NEAR(to_microseconds(width), 850, 50);
 }
 
+// The servers advertise less than their errors, as some appliances do in holdover.
+TEST_F(UndeclaredBoundTest, KeepsAMaxErrorAboveTheAdvertisedRootDistance) {
+  for (std::size_t index = 0; index < servers.size(); ++index) {
+    servers[index].server_error = 500us;
+    declare_max_error(index, 550us);
+  }
+  synchronize_host();
+  EXPECT_GT(width, 1100us);
+}
+
 // A limit: the packets are those of two near liars and a counter that gains 1 ppm.
 TEST_F(DeclaredRouteTest, SlowlyFalseDeclarationMissesByAtMostItsErrorUntilItIsRemoved) {
   synchronize_host();

@@ -20,10 +20,12 @@ bool is_margin_excessive(const TimeInterval& hull, const TimeInterval& widened) 
   return margin > kMinMargin && margin > kMaxServedDistance - hull.get_width();
 }
 
+/// A `max_error` above the advertised root distance stays, because it only widens the limits.
 Exchange remove_declarations(Exchange exchange) {
   exchange.min_delays = {};
   if (exchange.advertised_error) {
-    exchange.root_distance = exchange.advertised_error->root_distance;
+    exchange.root_distance =
+        std::max(exchange.root_distance, exchange.advertised_error->root_distance);
   }
   return exchange;
 }

@@ -100,11 +100,11 @@ struct ExchangeLog {
   std::size_t lookahead_round_count = 0;
 };
 
-/// Whether the limits of `exchange` rest on a declaration.
+/// Whether a declaration narrows the limits of `exchange`.
 [[nodiscard]] inline bool is_declared(const Exchange& exchange) {
   return exchange.min_delays != MinDelays{} ||
          (exchange.advertised_error &&
-          exchange.advertised_error->root_distance != exchange.root_distance);
+          exchange.advertised_error->root_distance > exchange.root_distance);
 }
 
 }  // namespace curlew
