@@ -66,6 +66,12 @@ No scenario lost 5 points. There was no wrong answer in 5,500 swarm scenarios, o
 About one swarm scenario in 1,000 fails the width rule for a few seconds. In the two that I traced, the host and the scorer's second estimator had put
 margins on different honest paths. One of them came from a swap inside a detour, whose margin used to end early.
 
+## Two faults that directed tests found
+
+- **A narrower envelope applied to the past.** The rate changed by 18 ppm in 20 s of an outage, within an envelope of 1 ppm/s, and a reload then set the default one. The replay
+  missed true time by up to 272 us, where 0.5.0 was right. The log now keeps the wider envelope until the window starts after the change, so a narrower one takes effect a window later.
+- **The second bound dropped a `max_error` above the advertised root distance,** and then excluded true time or found a contradiction among honest servers. It now takes the larger of the two.
+
 ## Bugs that it closes
 
 [first-duplicate-ends-answers](bug-first-duplicate-ends-answers.md) and [restart-expires-served-generation](bug-restart-expires-served-generation.md) need no rule of their own.

@@ -231,6 +231,38 @@ TEST_P(ReplayInvariantTest, RestartChangesTheBoundByAtMostTwoPercent) {
   }
 }
 
+// During an outage, the rate changes by 18 ppm within the envelope that is in force.
+TEST_P(ReplayInvariantTest, NarrowerEnvelopeAppliesOnlyToLaterTime) {
+  const EstimatorSettings settings{.server_count = paths.size()};
+  EstimatorSettings wider_settings = settings;
+  wider_settings.envelope.rate_change_limit_ppb_per_s = 1000;
+  wider_settings.envelope.max_baseline_deviation.ppb = 100'000;
+  BoundEstimator estimator(wider_settings);
+  const auto run_seconds = [&](int second_count, double rate_change_ppb_per_s) {
+    for (int second = 0; second < second_count && !HasFailure(); ++second) {
+      rate.ppb += rate_change_ppb_per_s;
+      run_second([&](const Exchange& exchange) { estimator.add_exchange(exchange); },
+                 [&] { expect_coverage(estimator.update_bound(counter).value()); });
+    }
+  };
+  run_seconds(200, 0);
+  set_on_all_paths(&ScriptedPath::is_reachable, false);
+  run_seconds(20, 900);
+  if (GetParam() % 2 == 0) {
+    estimator.reconfigure(settings, make_state_indexes(paths.size()));
+  } else {
+    restart_estimator(estimator, settings);
+  }
+  run_seconds(20, 0);
+  restart_estimator(estimator, settings);
+  run_seconds(20, 0);
+  expect_result_of_replay(estimator);
+
+  set_on_all_paths(&ScriptedPath::is_reachable, true);
+  run_seconds(200, 0);
+  EXPECT_LT(estimator.get_snapshot()->drift.get_width(), 30'000);
+}
+
 TEST(BoundWindowTest, LogStaysSmallInALongHoldover) {
   ScriptedNetwork network;
   BoundEstimator estimator({.server_count = 6});

@@ -217,6 +217,8 @@ void BoundEstimator::reconfigure(const EstimatorSettings& settings,
   monitors_ = select_states(monitors_, state_indexes, settings.server_count);
   ExchangeLog log = window_->get_log();
   log.select_servers(state_indexes, settings.server_count);
+  log.replace_envelope(window_->get_settings().envelope, settings.envelope,
+                       window_->get_bound().get_counter());
   if (!votes_.has_saved_quorum(state_indexes)) {
     log.inherited_bounds.clear();
   }
@@ -287,7 +289,8 @@ void BoundEstimator::handle_contradiction(CounterTime counter) {
 void BoundEstimator::save_state(ByteWriter& writer) const {
   std::optional<SavedBound> saved;
   if (const std::optional<BoundSnapshot> snapshot = get_snapshot()) {
-    saved = {.log = window_->make_compact_log()};
+    saved = {.log = window_->make_compact_log(),
+             .last_envelope = EarlierEnvelope{settings_.envelope, snapshot->counter}};
     for (const SourceMonitor& monitor : monitors_) {
       saved->sources.push_back(monitor.save_source(snapshot->counter));
     }
@@ -314,6 +317,9 @@ bool BoundEstimator::restore_state(ByteReader& reader, const RestoreContext& con
   }
   ExchangeLog& log = saved->log;
   log.select_servers(context.saved_server_indexes, server_count);
+  if (saved->last_envelope) {
+    log.replace_envelope(saved->last_envelope->envelope, settings_.envelope, context.now);
+  }
   // The monitors lack the widths with which they could compare new exchanges to the saved ones.
   log.open_round.reset_servers.set();
   for (const VoteRound& round : log.rounds) {

@@ -43,6 +43,7 @@ std::optional<CausalBound> CausalBound::replay_log(const ExchangeLog& log,
                                                    const EstimatorSettings& settings,
                                                    DeclarationMode declaration_mode) {
   CausalBound bound(settings, log.start, declaration_mode);
+  bound.integrator_ = DriftIntegrator(log.widen_envelope(settings.envelope), log.start);
   if (!log.inherited_bounds.empty() && declaration_mode == DeclarationMode::kApplied) {
     const BoundSnapshot& snapshot = log.inherited_bounds.front().snapshot;
     bound.time_ = snapshot.time;

@@ -194,6 +194,20 @@ std::bitset<kMaxServerCount> ExchangeLog::weaken_declarations(
   return corrected_servers;
 }
 
+OscillatorEnvelope ExchangeLog::widen_envelope(const OscillatorEnvelope& current) const {
+  const OscillatorEnvelope& earlier = earlier_envelope ? earlier_envelope->envelope : current;
+  return {std::max(current.max_nominal_error, earlier.max_nominal_error),
+          std::max(current.max_baseline_deviation, earlier.max_baseline_deviation),
+          std::max(current.rate_change_limit_ppb_per_s, earlier.rate_change_limit_ppb_per_s)};
+}
+
+void ExchangeLog::replace_envelope(const OscillatorEnvelope& previous,
+                                   const OscillatorEnvelope& next, CounterTime counter) {
+  if (previous.exceeds(next)) {
+    earlier_envelope = {widen_envelope(previous), counter};
+  }
+}
+
 void ExchangeLog::select_servers(const StateIndexes& state_indexes, std::size_t server_count) {
   std::array<std::optional<std::size_t>, kMaxServerCount> new_indexes;
   for (std::size_t index = 0; index < std::min(server_count, state_indexes.size()); ++index) {
@@ -226,6 +240,9 @@ void ExchangeLog::move_window(CounterTime min_start) {
     return;
   }
   start = min_start;
+  if (earlier_envelope && earlier_envelope->end < start) {
+    earlier_envelope.reset();
+  }
   std::erase_if(rounds, [this](const VoteRound& round) { return round.counter < start; });
   lookahead_round_count = 0;
   for (VoteRound& round : rounds) {

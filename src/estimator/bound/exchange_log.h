@@ -27,6 +27,12 @@ struct InheritedBound {
   BoundSnapshot snapshot;
 };
 
+/// An envelope that was in force up to the counter value `end`.
+struct EarlierEnvelope {
+  OscillatorEnvelope envelope;
+  CounterTime end;
+};
+
 struct LoggedExchange {
   /// Has the weakest declarations that its server has had since it arrived.
   Exchange exchange;
@@ -76,6 +82,13 @@ struct ExchangeLog {
   /// Returns the servers with an exchange whose error has risen, or that no longer counts.
   std::bitset<kMaxServerCount> weaken_declarations(std::span<const Declarations> declarations);
 
+  /// Returns the narrowest envelope that includes `current` and `earlier_envelope`.
+  [[nodiscard]] OscillatorEnvelope widen_envelope(const OscillatorEnvelope& current) const;
+
+  /// Keeps `previous` for the time before `counter` if it permits anything that `next` does not.
+  void replace_envelope(const OscillatorEnvelope& previous, const OscillatorEnvelope& next,
+                        CounterTime counter);
+
   /// Renumbers the servers, and removes the exchanges of those that `state_indexes` lacks.
   void select_servers(const StateIndexes& state_indexes, std::size_t server_count);
 
@@ -98,6 +111,8 @@ struct ExchangeLog {
   VoteRound open_round;
   /// A replay first learns the drift limits at `start` from this many rounds.
   std::size_t lookahead_round_count = 0;
+  /// Applies to the whole window, until that starts after its end.
+  std::optional<EarlierEnvelope> earlier_envelope;
 };
 
 /// Whether a declaration narrows the limits of `exchange`.

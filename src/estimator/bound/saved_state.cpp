@@ -80,12 +80,21 @@ void visit_tagged_fields(MaybeConst<SavedSource> auto& source, auto&& visitor) {
   visitor(5, source.poll_interval);
 }
 
+void visit_tagged_fields(MaybeConst<EarlierEnvelope> auto& earlier, auto&& visitor) {
+  visitor(1, earlier.envelope.max_nominal_error);
+  visitor(2, earlier.envelope.max_baseline_deviation);
+  visitor(3, earlier.envelope.rate_change_limit_ppb_per_s);
+  visitor(4, earlier.end);
+}
+
 void visit_tagged_fields(MaybeConst<SavedBound> auto& saved, auto&& visitor) {
   visitor(1, saved.log.start);
   visitor(2, saved.log.inherited_bounds);
   visitor(3, saved.log.rounds);
   visitor(4, saved.log.lookahead_round_count);
   visitor(5, saved.sources);
+  visitor(6, saved.last_envelope);
+  visitor(7, saved.log.earlier_envelope);
 }
 
 namespace {
@@ -138,6 +147,14 @@ bool is_valid_exchange(const Exchange& exchange, const Interval<CounterTime>& co
 
 bool is_valid_margin(const Interval<Duration>& margin) {
   return margin.contains({}) && margin.low >= -kMaxShiftOffset && margin.high <= kMaxShiftOffset;
+}
+
+bool is_valid_envelope(const std::optional<EarlierEnvelope>& earlier) {
+  const OscillatorEnvelope envelope = earlier.value_or(EarlierEnvelope{}).envelope;
+  const auto is_supported = [](double limit_ppb) { return limit_ppb >= 0 && limit_ppb <= 1e8; };
+  return is_supported(envelope.max_nominal_error.ppb) &&
+         is_supported(envelope.max_baseline_deviation.ppb) &&
+         is_supported(envelope.rate_change_limit_ppb_per_s);
 }
 
 bool is_valid_log(const ExchangeLog& log) {
@@ -203,7 +220,8 @@ std::optional<SavedBound> read_saved_bound(ByteReader& reader, std::uint32_t for
   }
   if (saved) {
     clamp_values(*saved);
-    reader.require_valid(is_valid_log(saved->log));
+    reader.require_valid(is_valid_log(saved->log) && is_valid_envelope(saved->last_envelope) &&
+                         is_valid_envelope(saved->log.earlier_envelope));
   }
   return reader.has_failed() ? std::nullopt : saved;
 }

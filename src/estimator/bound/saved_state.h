@@ -21,6 +21,8 @@ struct SavedBound {
   ExchangeLog log;
   /// By server index.
   std::vector<SavedSource> sources;
+  /// The one of the last vote. Versions 2 to 5 have none.
+  std::optional<EarlierEnvelope> last_envelope;
 };
 
 void write_saved_bound(ByteWriter& writer, const std::optional<SavedBound>& saved);
