@@ -19,6 +19,7 @@ TEST(SocketAddressTest, ComparesAddressPortAndScope) {
   EXPECT_EQ(make_address("::ffff:127.0.0.1"), make_address("127.0.0.1"));
   EXPECT_NE(make_address("127.0.0.1:1"), make_address("127.0.0.1:2"));
   EXPECT_NE(make_address("127.0.0.1"), make_address("127.0.0.2"));
+  EXPECT_EQ(make_address("2001:db8::1%1"), make_address("2001:db8::1"));
   EXPECT_NE(make_address("fe80::1%1"), make_address("fe80::1%2"));
 }
 

@@ -92,6 +92,9 @@ std::optional<SocketAddress> SocketAddress::from_native(const sockaddr* address,
     result.storage_.ipv4 = {.sin_family = AF_INET,
                             .sin_port = ipv6.sin6_port,
                             .sin_addr = {ipv6.sin6_addr.s6_addr32[3]}};
+  } else if (is_ipv6 && !IN6_IS_ADDR_LINKLOCAL(&ipv6.sin6_addr)) {
+    // The kernel ignores the zone of a unicast address that is not link-local.
+    result.storage_.ipv6.sin6_scope_id = 0;
   }
   return result;
 }
