@@ -115,8 +115,8 @@ Result<> add_server(ServerConfig server, std::vector<ServerConfig>& servers) {
       if (needs_group(first.make_identity(), second.make_identity())) {
         return make_input_error(
             "{} has only an IPv6 address and {} only an IPv4 address, so they may be one machine. "
-            "Set group for {} in the configuration file: to the group of the machine's other "
-            "entries, or to a new name if it has none",
+            "Set group for {} in the configuration file. If its machine has other entries, set "
+            "the same group in each of them; otherwise use a new group name",
             first.name, second.name, first.name);
       }
     }

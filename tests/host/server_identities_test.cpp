@@ -213,6 +213,13 @@ TEST(ServerIdentitiesTest, NamesWithOneFamilyEachNeedAGroup) {
   EXPECT_EQ(get_polled_addresses(make_identities(servers)), (Addresses{"[a]", "b"}));
 }
 
+TEST(ServerIdentitiesTest, RedirectToAnotherFamilyCostsOnlyItsOwnVoteAmongRedirects) {
+  ServerIdentities identities = make_identities(make_resolved_servers({{"a"}, {"b"}, {"c"}}));
+  std::ignore = identities.set_lookups(
+      std::vector<LookupResult>{{{"a"}, {"x"}}, {{"b"}, {"[y]"}}, {{"c"}, {"[z]"}}});
+  EXPECT_EQ(get_polled_addresses(identities), (Addresses{"", "b", "c"}));
+}
+
 TEST(ServerIdentitiesTest, TwoNamesOfADualHomedMachineArePolledOnce) {
   const ServerIdentities identities =
       make_identities(make_resolved_servers({{"a", "b", "[a]"}, {"b", "a"}}));

@@ -113,11 +113,14 @@ void exclude_overlapping_redirects(std::span<ServerIdentity> servers) {
 }
 
 /// Excludes the family with fewer direct servers, so that one name cannot silence all others.
+/// Redirected servers, whose family a lying key server can select, only break a tie.
 void exclude_ambiguous_family(std::span<ServerIdentity> servers) {
   std::vector<std::pair<std::size_t, std::size_t>> pairs;
-  ServerMask direct_ipv6_servers;
-  ServerMask direct_ipv4_servers;
+  ServerMask ipv6_servers;
+  ServerMask ipv4_servers;
+  ServerMask direct_servers;
   for (std::size_t ipv6_index = 0; ipv6_index < servers.size(); ++ipv6_index) {
+    direct_servers[ipv6_index] = !servers[ipv6_index].is_redirected();
     for (std::size_t ipv4_index = 0; ipv4_index < servers.size(); ++ipv4_index) {
       const ServerIdentity& ipv6_server = servers[ipv6_index];
       const ServerIdentity& ipv4_server = servers[ipv4_index];
@@ -125,12 +128,15 @@ void exclude_ambiguous_family(std::span<ServerIdentity> servers) {
           ipv6_server.vote_index != ipv4_server.vote_index &&
           needs_group(ipv6_server, ipv4_server)) {
         pairs.emplace_back(ipv6_index, ipv4_index);
-        direct_ipv6_servers[ipv6_index] = !ipv6_server.is_redirected();
-        direct_ipv4_servers[ipv4_index] = !ipv4_server.is_redirected();
+        ipv6_servers.set(ipv6_index);
+        ipv4_servers.set(ipv4_index);
       }
     }
   }
-  const bool keeps_ipv6 = direct_ipv6_servers.count() > direct_ipv4_servers.count();
+  const auto count_servers = [direct_servers](ServerMask family) {
+    return std::pair((family & direct_servers).count(), family.count());
+  };
+  const bool keeps_ipv6 = count_servers(ipv6_servers) > count_servers(ipv4_servers);
   for (const auto& [ipv6_index, ipv4_index] : pairs) {
     exclude_server(servers[keeps_ipv6 ? ipv4_index : ipv6_index],
                    servers[keeps_ipv6 ? ipv6_index : ipv4_index],
