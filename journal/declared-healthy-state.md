@@ -18,7 +18,8 @@ takes 123 lines with its messages, and 64 more to read the keys. `RandomHeaderTe
 | A `max_error` above the advertised error | `max_error` | The smaller, as in 0.5.0: the operator may know that the server understates its error. |
 | An appliance that changes only its reference ID | The optional `healthy_reference_id`, which the survey proposes at stratum 1 | No key: 0.5.0 saw that holdover. A required one: above stratum 1 it names an upstream server, which may change. |
 | The proposed root distance | The lowest that preceded an update | The highest seen, which may be the end of a holdover. Too low a value only widens the bound. |
-| A survey that sees no update | No proposal | The observed values, which may be those of a holdover |
+| Replies before the survey's first update | Ignored, so a proposal needs two updates | Using them: a survey that saw a one-hour holdover end proposed its 55 ms and an age of two hours as healthy. |
+| A server on its own clock | No proposal at any stratum | An exception for labs at stratum 1: chronyd's fallback `local stratum 1` then became the healthy state. |
 
 Each entry with `max_error` needs three more keys, and a host whose servers all lose their references has no time, where 0.5.0 widened
 the bound at 15 ppm. In return, the first reply counts with `max_error`: 0.5.0 waited 2.1 s for a constant root distance, and two updates for NTPsec.

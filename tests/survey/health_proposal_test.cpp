@@ -36,6 +36,23 @@ TEST_F(HealthProposalTest, ProposesTheLowestPeakBeforeAnUpdate) {
             (HealthyState{1'225us, 1, 64s, make_reference_id("GPS")}));
 }
 
+TEST_F(HealthProposalTest, IgnoresAHoldoverThatBeganBeforeTheSurvey) {
+  add_update_interval(3600);
+  replies.erase(replies.begin(), replies.end() - 20);
+  const std::vector<AdvertisedError> holdover = replies;
+  for (const int second_count : {1, 16}) {
+    replies = holdover;
+    add_update_interval(second_count);
+    EXPECT_THAT(get_error(), testing::HasSubstr("holdover, or --duration"));
+    while (replies.size() < 60) {
+      add_update_interval(second_count);
+    }
+    EXPECT_EQ(propose_healthy_state(replies),
+              (HealthyState{1ms + (second_count - 1) * 15us, 1, 2s * second_count,
+                            make_reference_id("GPS")}));
+  }
+}
+
 TEST_F(HealthProposalTest, ServerAboveStratum1MayChangeItsUpstreamServer) {
   replies = {{400'001ns, 0, 0xc000'0201, 2}, {390us, 0, 0xc000'0202, 2}};
   EXPECT_EQ(propose_healthy_state(replies), (HealthyState{401us, 2, 2s}));
@@ -50,8 +67,10 @@ TEST_F(HealthProposalTest, RefusesRepliesThatDoNotShowAHealthyServer) {
   EXPECT_THAT(get_error(), testing::HasSubstr("no reference timestamp"));
   replies.back().reference_id = make_reference_id("OCXO");
   EXPECT_THAT(get_error(), testing::HasSubstr("changed"));
-  replies = {{.reference_age_s = 0, .stratum = 10, .is_local_reference = true}};
-  EXPECT_THAT(get_error(), testing::HasSubstr("its own clock"));
+  for (const std::uint8_t stratum : {std::uint8_t{1}, std::uint8_t{10}}) {
+    replies = {{.reference_age_s = 0, .stratum = stratum, .is_local_reference = true}};
+    EXPECT_THAT(get_error(), testing::HasSubstr("its own clock"));
+  }
 }
 
 }  // namespace

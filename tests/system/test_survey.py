@@ -40,8 +40,12 @@ def test_output_is_a_configuration_that_keeps_the_other_keys(tmp_path: Path) -> 
     (tmp_path / "keys").write_text(KEY_FILE_TEXT)
     with start_curlew_server("--local", "--stratum=1", "--key-file", tmp_path / "keys") as server:
         port = find_free_port()
+        error_keys = (
+            'max_error = "1us", healthy_root_distance = "1ms", healthy_stratum = 1, '
+            'max_reference_age = "2s", healthy_reference_id = "LOCL"'
+        )
         tables = f"""server = [
-            {{address = "127.0.0.1:{server.port}", name = 'a"\\é', key = 7, max_error = "1us"}},
+            {{address = "127.0.0.1:{server.port}", name = 'a"\\é', key = 7, {error_keys}}},
             {{address = "127.0.0.1:{server.port}", source_address = "127.0.0.2", group = "g"}},
             {{address = "localhost:{port}"}},
             {{address = "[::1]:{port}", group="h", interleaved=false, min_reverse_delay="9us"}}]"""
