@@ -82,14 +82,16 @@ void Timekeeper::check_unattended_page(const Bound& bound) {
   const UnixTime page_time{Duration{extrapolate_estimate(segment, now_ticks_)}};
   const UnixTime earliest = leap_tracker_.to_utc(bound.earliest);
   const UnixTime latest = leap_tracker_.to_utc(bound.latest);
-  if (earliest > UnixTime{Duration{end_time_ns}}) {
-    unattended_page_.reset();
-  } else if (page_time < earliest - kMaxDifference || page_time > latest + kMaxDifference) {
+  const bool has_expired = earliest > UnixTime{Duration{end_time_ns}};
+  const bool is_contradicted =
+      page_time < earliest - kMaxDifference || page_time > latest + kMaxDifference;
+  const bool is_confirmed =
+      bound.fresh_until > unattended_page_->fresh_until && latest - earliest < kMaxDifference;
+  if (is_contradicted && !has_expired) {
     publisher_.end_estimate(end_time_ns);
     has_inherited_segment_ = false;
-    unattended_page_.reset();
-  } else if (bound.fresh_until > unattended_page_->fresh_until &&
-             latest - earliest < kMaxDifference) {
+  }
+  if (has_expired || is_contradicted || is_confirmed) {
     unattended_page_.reset();
   }
 }
