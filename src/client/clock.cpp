@@ -103,6 +103,15 @@ bool has_writer_exited(const ClockPage& page) {
   return (SharedMemory::load(page.writer_state) & kWriterExitedFlag) != 0;
 }
 
+/// Returns whether this boot has had a suspend, or this time namespace's offsets could hide one.
+bool may_have_suspended() {
+  constexpr std::int64_t kMinSuspensionNs = 1'000'000;
+  const std::int64_t before_ns = read_posix_clock_ns(CLOCK_MONOTONIC);
+  const std::int64_t boot_time_ns = read_posix_clock_ns(CLOCK_BOOTTIME);
+  const std::int64_t after_ns = read_posix_clock_ns(CLOCK_MONOTONIC);
+  return boot_time_ns < before_ns - kMinSuspensionNs || boot_time_ns > after_ns + kMinSuspensionNs;
+}
+
 /// Returns whether a reader that moves from `current` to the new file `successor` keeps its time
 /// monotonic. The writer of a new file does not know what the deleted one served.
 bool is_safe_successor(const Attachment& current, const Attachment& successor) {
@@ -185,6 +194,13 @@ class __attribute__((visibility("hidden"))) Clock::Attachments : public PageIden
         return {.begin_counter = *verified_counter, .tick_count = counter - *verified_counter + 1};
       }
       span.tick_count = std::min(span.tick_count, *verified_counter - span.begin_counter);
+    }
+    // The counter may have stopped during a suspend, which only a daemon can date.
+    if (has_writer_exited(page) &&
+        span.segment.start_counter ==
+            SharedMemory::load(page.get_segment(SharedMemory::load(page.head) / 2).start_counter) &&
+        may_have_suspended()) {
+      span.segment.flags &= ~WideExtension::kFlagMask;
     }
     // A later daemon cannot end the intervals of an orphaned page.
     if (is_orphaned(*current)) {

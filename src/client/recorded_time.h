@@ -42,6 +42,8 @@ struct RecordedTime {
 /// How a segment's limits extend to a proved interval of any width. It occupies bits 4 to 31 of
 /// Segment::flags, which are 0 in the segments of releases up to 0.5.0.
 struct WideExtension {
+  static constexpr std::uint32_t kFlagMask = ~std::uint32_t{15};
+
   std::uint64_t span_ticks = 0;  ///< No interval from this many ticks after the start.
   /// Added to each side of route_compensated limits, and to their slopes. Below 2^62.
   std::uint64_t margin_ns = 0;

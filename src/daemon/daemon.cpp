@@ -68,6 +68,7 @@ Daemon::Daemon(DaemonContext& context, PublishedPage page, SteadyTime load_deadl
   if (const std::optional<CounterTicks> max_counter = detect_startup_jump()) {
     page_writer_.end_counter_run(*max_counter);
   }
+  handle_downtime_suspension();
   start_host(calibrations);
   add_outputs();
 }
@@ -248,6 +249,20 @@ std::optional<CounterTicks> Daemon::detect_startup_jump() {
   has_startup_jump_ = true;
   log_.write_line(LogLevel::kWarn, "the counter stopped or jumped backward before this start");
   return max_counter;
+}
+
+void Daemon::handle_downtime_suspension() {
+  const std::optional<Duration> earlier_duration = counter_file_.read_suspended_duration();
+  if (!earlier_duration || !suspend_monitor_.has_suspended_since(*earlier_duration)) {
+    return;
+  }
+  has_startup_jump_ = true;
+  log_.write_line(LogLevel::kWarn, "the machine was suspended before this start");
+  const CounterTicks begin_counter = page_writer_.get_newest_segment().start_counter + 1;
+  page_writer_.end_estimate();
+  page_writer_.end_estimate_since(begin_counter);
+  // A segment that follows the last save keeps the host from restoring the saved bound.
+  page_writer_.end_estimate_since(page_.counter.read_ticks());
 }
 
 CounterTicks Daemon::read_event_counter() {
@@ -433,7 +448,7 @@ Result<> Daemon::restore_runtime_files() {
   }
   // Until the history has the alarm, the next daemon must find the jump again.
   if (!std::exchange(has_startup_jump_, false)) {
-    counter_file_.write_sample(last_event_.sample);
+    counter_file_.write_sample(last_event_.sample, suspend_monitor_.get_total_duration());
   }
   return {};
 }

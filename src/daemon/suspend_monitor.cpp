@@ -34,6 +34,10 @@ SuspendMonitor::SuspendMonitor(std::function<Duration()> read_total_duration)
 
 void SuspendMonitor::rearm_timer() { arm_step_timer(timer_.get()); }
 
+bool SuspendMonitor::has_suspended_since(Duration earlier_duration) const {
+  return total_duration_ - kMinSuspension >= earlier_duration;
+}
+
 std::optional<Duration> SuspendMonitor::take_suspension() {
   const Duration total_duration = read_total_duration_();
   const Duration suspension = total_duration - std::exchange(total_duration_, total_duration);

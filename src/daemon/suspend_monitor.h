@@ -21,6 +21,12 @@ class SuspendMonitor {
   /// Returns the length of any suspension since the previous call.
   [[nodiscard]] std::optional<Duration> take_suspension();
 
+  /// Returns the total suspended time as of the last take_suspension(), or of the construction.
+  [[nodiscard]] Duration get_total_duration() const { return total_duration_; }
+
+  /// Returns whether there has been a suspension since the total was `earlier_duration`.
+  [[nodiscard]] bool has_suspended_since(Duration earlier_duration) const;
+
  private:
   FileDescriptor timer_;
   std::function<Duration()> read_total_duration_;
