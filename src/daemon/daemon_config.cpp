@@ -4,6 +4,7 @@
 #include <sys/un.h>
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <limits>
 #include <set>
@@ -11,6 +12,7 @@
 #include <utility>
 
 #include "client/clock_sample.h"
+#include "common/output_extension.h"
 #include "common/text.h"
 #include "common/toml_reader.h"
 #include "daemon/chrony_config.h"
@@ -184,7 +186,9 @@ class ConfigReader {
     const TomlValue& root = files.root;
     read_path(find_path_key(root, "state_dir"), config_.state_directory);
     read_path(find_path_key(root, "runtime_dir"), config_.runtime_directory);
-    read_path(find_path_key(root, "trace_file"), config_.trace_file);
+    const TomlValue trace_value = find_path_key(root, "trace_file");
+    read_path(trace_value, config_.trace_file);
+    std::ignore = check_result(trace_value, check_trace_extension(config_.trace_file, ""));
     read_chrony_socket(find_path_key(root, "chrony_socket"));
     config_.poll_interval =
         root.find_key("poll_interval")
@@ -441,6 +445,11 @@ Result<DaemonConfig> make_daemon_config(const std::vector<std::string>& addresse
     }
   }
   return config;
+}
+
+Result<> check_trace_extension(const std::filesystem::path& path, std::string_view option_name) {
+  constexpr auto kExtensions = std::to_array<std::string_view>({".csv"});
+  return check_output_extension("curlewd", path, kExtensions, option_name);
 }
 
 }  // namespace curlew

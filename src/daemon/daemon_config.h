@@ -108,4 +108,8 @@ enum class ConfigPurpose : std::uint8_t { kDaemon, kSurvey };
 /// Returns the default configuration for the HOST[:PORT] values of --server.
 [[nodiscard]] Result<DaemonConfig> make_daemon_config(const std::vector<std::string>& addresses);
 
+/// Returns an input error if the trace's `path` names another format than uncompressed CSV.
+[[nodiscard]] Result<> check_trace_extension(const std::filesystem::path& path,
+                                             std::string_view option_name);
+
 }  // namespace curlew

@@ -26,15 +26,6 @@ class DefectiveReader final : public StampReader {
 
 }  // namespace
 
-std::string strip_compression_extension(const std::string& path) {
-  for (const std::string_view extension : {".gz", ".bz2", ".lz4", ".xz", ".zip", ".zst", ".zstd"}) {
-    if (path.ends_with(extension)) {
-      return path.substr(0, path.size() - extension.size());
-    }
-  }
-  return path;
-}
-
 InputOrigin infer_stamp_file_origin(const std::string& path) {
   // Eight digits without a leading zero are more likely a date than a rotation number.
   constexpr std::uint64_t kMaxInferredNumber = 9'999'999;

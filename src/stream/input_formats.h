@@ -3,6 +3,7 @@
 #include <memory>
 #include <string>
 
+#include "common/output_extension.h"
 #include "stream/capture_catalog.h"
 #include "stream/carried_columns.h"
 #include "stream/stamp_reader.h"
@@ -33,9 +34,6 @@ using OpenedReader = Result<std::unique_ptr<StampReader>>;
 /// Returns a reader whose first read fails with `error`, or `error` unless it is an input error.
 [[nodiscard]] OpenedReader make_defective_reader(const InputFile& file, const Error& error,
                                                  const ReaderContext& context);
-
-/// Returns `path` without the extension that a compression program adds.
-[[nodiscard]] std::string strip_compression_extension(const std::string& path);
 
 /// Returns what the name of a stamp file without an identifier tells.
 [[nodiscard]] InputOrigin infer_stamp_file_origin(const std::string& path);

@@ -154,6 +154,8 @@ TEST_F(DaemonConfigTest, ErrorNamesFileLineKeyAndCause) {
       {"hardware_timestamps = ['../x']\n" + server, "1: hardware_timestamps.*interface"},
       {"virtual_clock = '/dev/ptp01'\n" + server, "1: virtual_clock: .*/dev/ptp1"},
       {"virtual_clock = '/dev/ptp1'\n" + server, "1: virtual_clock: .*1 interface.*got 0"},
+      {"trace_file = 'x.csv.GZ'\n" + server, "1: trace_file: curlewd does not compress"},
+      {"trace_file = 'x.json'\n" + server, "1: trace_file: .*writes only .csv"},
       {"dscp = 64\n" + server, "1: dscp: .*63"},
       {server + "min_delay = '1us'\nmin_forward_delay = '2us'", "4: .*conflicts with min_delay"},
       {server + "min_delay = '2s'", "3: .*min_delay: .*1s"},

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "apps/curlewctl/output_extension.h"
+#include "common/output_extension.h"
 #include "platform/output_file.h"
 #include "stream/capture_encoding.h"
 #include "stream/capture_reader.h"

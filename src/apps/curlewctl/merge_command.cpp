@@ -7,7 +7,7 @@
 #include <cstdio>
 
 #include "apps/curlewctl/commands.h"
-#include "apps/curlewctl/output_extension.h"
+#include "common/output_extension.h"
 #include "common/text.h"
 #include "common/time_text.h"
 #include "platform/output_file.h"

@@ -6,9 +6,9 @@
 
 #include "apps/curlewctl/capture_file.h"
 #include "apps/curlewctl/commands.h"
-#include "apps/curlewctl/output_extension.h"
 #include "apps/curlewctl/restamp_table.h"
 #include "audit/batch_restamper.h"
+#include "common/output_extension.h"
 #include "daemon/daemon_config.h"
 #include "stream/capture_reader.h"
 #include "stream/restamp_columns.h"

@@ -18,6 +18,7 @@ Result<DaemonConfig> load_config(const DaemonOptions& options) {
                                                    : make_daemon_config(options.server_addresses));
   config.state_directory = options.state_directory.value_or(config.state_directory);
   config.runtime_directory = options.runtime_directory.value_or(config.runtime_directory);
+  CURLEW_RETURN_IF_ERROR(check_trace_extension(options.trace_file.value_or(""), "--trace"));
   config.trace_file = options.trace_file.value_or(config.trace_file);
   return config;
 }
