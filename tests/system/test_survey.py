@@ -151,6 +151,15 @@ def test_survey_completes_a_max_error_that_the_daemon_refuses(tmp_path: Path) ->
             assert "healthy_reference_id is GPS" in get_first_source()["reason"]
 
 
+def test_survey_says_that_a_longer_upstream_poll_needs_a_longer_age(tmp_path: Path) -> None:
+    with ScriptedServer() as server:
+        server.header = server.header._replace(stratum=2)
+        table = f'[[server]]\naddress = "{server.address}"\nmax_error = "50us"'
+        host = Host(tmp_path, [], f"{FAST_POLLS}\n{table}")
+        output = host.run_control("survey", host.config_path, "--duration=2s").stdout
+    assert f"{server.address} keeps its poll interval" in output
+
+
 def test_path_behind_a_standing_queue_gets_no_proposal(tmp_path: Path) -> None:
     generator = random.Random(1)
     with start_scripted_servers(2) as servers:

@@ -164,6 +164,12 @@ std::vector<std::string> list_assumptions(const DaemonConfig& config,
         server.max_error && !server.healthy_state && report.healthy_states[index]) {
       assumptions.push_back(fmt::format(
           "{} was healthy, and within its max_error, throughout the survey.", server.name));
+      if (report.healthy_states[index]->stratum > 1) {
+        assumptions.push_back(fmt::format(
+            "{} keeps its poll interval. If that varies, set max_reference_age to twice the "
+            "longest (2048s for the default maxpoll), or it will count as silent.",
+            server.name));
+      }
     }
   }
   return assumptions;
