@@ -87,3 +87,8 @@ entries and [patroni-fencing.md](patroni-fencing.md) name were deleted with the 
 Two smaller bugs were fixed on the way. A libpq keyword string became the name of a SQLite file. And
 SQLite allocates only the last block of each page that it maps from its `-shm` file, which raised SIGBUS
 on a nearly full file system with 1 KiB blocks; its `mmap` call now allocates the whole range first.
+
+## On an idle machine
+
+Three runs each of `kill:0`, `pause:0`, `kill:1` and `pause:2`, at 21d92a34 on 32 idle cores: the longest commit under a fault was 2.7 to 5.9 ms, and
+2.2 to 5.9 ms while healthy. The commits of over 100 ms above therefore came from the loaded disk. Release 0.5.0 was not timed on that machine.

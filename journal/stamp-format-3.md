@@ -113,3 +113,8 @@ the header's identifiers close [merge-splits-unfinished-file](bug-merge-splits-u
 
 Now documented limits: [writer-uses-reused-descriptors](bug-writer-uses-reused-descriptors.md) and
 [writer-outlives-application-threads](bug-writer-outlives-application-threads.md).
+
+## On an idle machine
+
+Three runs at 21d92a34, alternating with 0.5.0: `append_event` took 0.92, 0.92 and 0.94 of a `clock_gettime` call, and `curlew_append_event` 0.92, 0.90 and 0.92.
+The target of 0.9 is missed; the ordered counter read alone takes 0.8. `Clock::now` went from 0.98 to 1.00 of that call to 1.03. The VMClock check is the likely cause, but was not timed alone.

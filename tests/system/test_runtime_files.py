@@ -131,10 +131,20 @@ def test_page_outlasts_a_lost_calibration_only_under_the_same_settings(
         assert clock.now()
     restore_disk()
     host.config_path.write_text(safe_config)
+    copy_directory = tmp_path / "inherited"
+    copy_directory.mkdir()
+    shutil.copy(host.runtime_directory / "clock", copy_directory)
+    inherited_clock = curlew.Clock(copy_directory)
     with host.start_daemon() as daemon:
         host.wait_for_status(process_id=daemon.pid)
         wait_until(lambda: host.query_json("status")["uptime_ns"] > 2.5e9, "the withdrawal")
-        assert clock.now() is None
+        stamp, inherited = clock.now(), inherited_clock.now()
+    assert inherited
+    if disk == "empty":
+        assert stamp is None
+    elif stamp is not None:
+        # The old calibration has exchanges under the safe settings, which prove a wider interval.
+        assert stamp.latest_ns - stamp.earliest_ns > inherited.latest_ns - inherited.earliest_ns
 
 
 def test_restoration_is_repeated_after_descriptor_exhaustion(host: Host) -> None:

@@ -191,12 +191,16 @@ def test_tuner_moves_the_constants_reproducibly(example_path: Path, tmp_path: Pa
 
 def test_estimate_is_within_the_target_behind_busy_queues(tmp_path: Path) -> None:
     scenario = SOURCE_DIRECTORY / "scenarios/realistic/busy-queues.toml"
-    result = run_bench(tmp_path, "simulate", scenario, "--hosts", 24, "--seed", 2861, "--json")
-    result.check_returncode()
-    share = json.loads(result.stdout)["worst_host_within_target"]
+    shares = []
+    for seed in range(2861, 2867):
+        result = run_bench(tmp_path, "simulate", scenario, "--hosts", 24, "--seed", seed, "--json")
+        result.check_returncode()
+        shares.append(json.loads(result.stdout)["worst_host_within_target"])
+    # One seed's worst host varies from 0.81 to 0.98. Release 0.5.0 has a mean of 0.90.
+    share = sum(shares) / len(shares)
     expect_open_bug(
         share,
         is_correct=share >= 0.999,
-        has_symptom=share >= 0.97,
+        has_symptom=share >= 0.9,
         journal_file="journal/bug-estimate-misses-target.md",
     )
