@@ -26,3 +26,7 @@ the bound at 15 ppm. In return, the first reply counts with `max_error`: 0.5.0 w
 
 It closes [failover-inherits-baseline](bug-failover-inherits-baseline.md) and [chronyd-restart-loses-max-error](bug-chronyd-restart-loses-max-error.md).
 [A holdover with a healthy header](bug-hidden-server-holdover.md) is a limit.
+
+An independent test ran chronyd with reference clocks and with upstream servers. Six with proposed keys kept `max_error` for 210 s, were
+silent 12 to 47 s after they lost their references, and recovered. One that lengthened its polls from 1 s exceeded its proposed age after
+45 s, and was then silent for part of each poll. A survey cannot see `maxpoll`, so above stratum 1 it states that assumption.
