@@ -16,8 +16,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
                            .carries_only_event_ids = size % 2 == 0,
                            .salvages = size % 3 == 0}};
     auto reader = InputFile::open_inputs({&path, 1}, context.options.salvages)
-                      .and_then([&](std::vector<InputFile> files) {
-                        return open_stamps(std::move(files[0]), context);
+                      .and_then([&](const std::vector<InputFile>& files) {
+                        return open_stamps(files[0], context);
                       });
     if (!reader || !(*reader)->read_origin()) {
       break;
