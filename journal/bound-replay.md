@@ -82,3 +82,12 @@ world at every instant. The replay gives the second one an exact recovery, and a
 
 **Tests.** `tests/bound/replay_invariant_test.cpp`. Under random reloads, disproofs, duplicates and restarts, the bound equals a replay of its log. After a correction, it equals that of a
 host that never had the false settings, to the nanosecond.
+
+## Open findings
+
+A model tester ran about 5,800 random histories with two liars against both releases. These findings have no test yet:
+
+- Between a reply whose request had a late transmit timestamp and its duplicate, the bound without declarations excluded true time for a few updates. The duplicate's retraction ends that.
+- By reading: with an interval inherited from calibration versions 2 to 5, the previous `min_delays_` are zero, so a disproof by a server's first exchange does not drop that interval.
+- With a reload or restart about every 30 s, the mean width is 3% above 0.5.0's, and the answered share 0.4 points higher.
+- With `route_floors`, one hidden-drift trace misses by 21.4 us instead of 15.4 us. Its test's limit went from 20 to 25 us, and the cause was not traced.
