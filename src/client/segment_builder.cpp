@@ -12,6 +12,7 @@ namespace curlew {
 namespace {
 
 constexpr double kFixedPointOne = std::uint64_t{1} << kFractionBits;
+constexpr std::uint64_t kSlopeLimit = std::uint64_t{1} << 52;
 constexpr std::int64_t kSecondNs = 1'000'000'000;
 
 // A correction takes 256 times its size (0.4% slew), but at most 16 ms (6% for the largest), so
@@ -221,7 +222,9 @@ void plan_slew(bool is_continuous, double ticks_per_ns, Segment& segment) {
 }  // namespace
 
 SegmentStart find_successor_start(const Segment& previous, std::uint64_t counter) {
-  const Segment* estimate_source = has_estimate(previous) ? &previous : nullptr;
+  // An inherited page can hold any slope.
+  const bool has_valid_slope = 0 < previous.target_slope && previous.target_slope < kSlopeLimit;
+  const Segment* estimate_source = has_estimate(previous) && has_valid_slope ? &previous : nullptr;
   if (previous.span_ticks == 0) {
     return {.counter = counter,
             .min_time_ns = previous.start_time_ns,
