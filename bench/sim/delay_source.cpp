@@ -159,20 +159,22 @@ ScopeKey find_scope_key(const Scenario& scenario, DelayScope scope, std::size_t 
                         std::size_t server_index) {
   const std::size_t host_site = scenario.get_site_index(host_index);
   const std::size_t server_site = scenario.servers[server_index].site_index;
+  // A relay shares no uplink with the host that has its index.
+  const std::size_t machine_index = host_index + (scenario.is_relay_fleet() ? kMaxHostCount : 0);
   switch (scope) {
     case DelayScope::kHost:
-      return {host_index};
+      return {machine_index};
     case DelayScope::kLink:
       return {std::min(host_site, server_site), std::max(host_site, server_site),
               host_site > server_site};
     case DelayScope::kHostLink:
-      return {host_index, server_site};
+      return {machine_index, server_site};
     case DelayScope::kServer:
       return {server_index};
     case DelayScope::kPath:
       break;
   }
-  return {host_index, server_index};
+  return {machine_index, server_index};
 }
 
 /// Networks share no queue and no route, but a host has one latency.

@@ -177,6 +177,12 @@ struct ServerHoldover {
   std::optional<Duration> update_interval;
 };
 
+/// A PTP server or a hardware clock loses its reference, says so, and drifts.
+struct SourceUnlock {
+  Duration step{};
+  double rate_ppm = 0;
+};
+
 struct TemperatureStep {
   double celsius = 0;
 };
@@ -218,11 +224,11 @@ struct NicFault {
 /// UTC inserts a second, which honest servers announce.
 struct LeapSecond {};
 
-using Effect =
-    std::variant<RouteChange, Congestion, Loss, Duplicate, PollLockstep, ServerError, AdaptiveError,
-                 FakeDelay, Replay, FalseLeap, KissReply, ServerOutage, TemperatureStep, Restart,
-                 Pause, DiskFault, Freeze, Suspend, CounterJump, FrequencyStep, LeapSecond,
-                 CorrelatedQueue, TcpFlow, Multipath, Latency, ServerHoldover, NicFault>;
+using Effect = std::variant<RouteChange, Congestion, Loss, Duplicate, PollLockstep, ServerError,
+                            AdaptiveError, FakeDelay, Replay, FalseLeap, KissReply, ServerOutage,
+                            TemperatureStep, Restart, Pause, DiskFault, Freeze, Suspend,
+                            CounterJump, FrequencyStep, LeapSecond, CorrelatedQueue, TcpFlow,
+                            Multipath, Latency, ServerHoldover, NicFault, SourceUnlock>;
 
 /// Both ends are inclusive.
 struct HostRange {
@@ -258,6 +264,8 @@ struct Event {
   LinkSelector links = LinkSelector::kAll;
   /// From a [[condition]] table: it lasts for the whole run, and is not listed as a fault.
   bool is_condition = false;
+  /// Server indexes. If there are any, the event selects the machines of these relays and no host.
+  std::vector<std::size_t> relay_indexes;
 
   template <typename... Kinds>
   [[nodiscard]] bool has_kind() const {

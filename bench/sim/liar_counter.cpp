@@ -2,10 +2,13 @@
 
 #include <algorithm>
 #include <iterator>
+#include <set>
 #include <utility>
 
 #include "bench/sim/event_timeline.h"
 #include "bench/sim/network_path.h"
+#include "bench/sim/relay_fleet.h"
+#include "estimator/bound/fault_model.h"
 
 namespace curlew::sim {
 namespace {
@@ -31,6 +34,32 @@ std::vector<TimeSpan> find_lies(const Scenario& scenario, std::size_t host_index
   return lies;
 }
 
+/// Returns when the bound of a host of the relay `fleet` may be wrong: while more than f of its
+/// votes have lied within the liar window, and after an event outside the fault model.
+std::vector<TimeSpan> find_unproved_spans(const Scenario& fleet, std::size_t host_index) {
+  std::vector<TimeSpan> spans;
+  for (const Event& event : fleet.events) {
+    if (event.has_kind<Freeze, CounterJump, FrequencyStep>() &&
+        fleet.is_host_selected(event, host_index)) {
+      spans.push_back({event.at, kNever});
+    }
+  }
+  const LiarCounter liars(fleet, host_index);
+  std::set<ScenarioTime> change_times{kNever};
+  for (std::size_t vote_index = 0; vote_index < liars.get_vote_count(); ++vote_index) {
+    for (const TimeSpan lie : liars.get_lies(vote_index)) {
+      change_times.insert({lie.start, lie.end == kNever ? kNever : lie.end + kLiarWindow});
+    }
+  }
+  const std::size_t liar_limit = fleet.get_liar_limit(fleet.get_site_index(host_index));
+  for (auto time = change_times.begin(); *time != kNever; ++time) {
+    if (liars.count_liars(*time, kLiarWindow) > liar_limit) {
+      spans.push_back({*time, *std::next(time)});
+    }
+  }
+  return spans;
+}
+
 }  // namespace
 
 std::vector<TimeSpan> merge_overlapping_spans(std::vector<TimeSpan> spans) {
@@ -48,11 +77,17 @@ std::vector<TimeSpan> merge_overlapping_spans(std::vector<TimeSpan> spans) {
 
 LiarCounter::LiarCounter(const Scenario& scenario, std::size_t host_index) {
   const std::size_t site_index = scenario.get_site_index(host_index);
+  const Scenario fleet = scenario.has_relays() ? make_relay_fleet(scenario) : Scenario{};
   for (const std::size_t voter_index : scenario.get_voter_indexes(site_index)) {
     std::vector<TimeSpan> lies;
     for (const std::size_t index : scenario.get_server_indexes(site_index)) {
-      if (scenario.get_group_index(index) == scenario.get_group_index(voter_index)) {
-        std::ranges::copy(find_lies(scenario, host_index, index), std::back_inserter(lies));
+      if (scenario.get_group_index(index) != scenario.get_group_index(voter_index)) {
+        continue;
+      }
+      std::ranges::copy(find_lies(scenario, host_index, index), std::back_inserter(lies));
+      if (scenario.servers[index].is_relay()) {
+        std::ranges::copy(find_unproved_spans(fleet, fleet.find_relay_host(index)),
+                          std::back_inserter(lies));
       }
     }
     lies_.push_back(merge_overlapping_spans(std::move(lies)));

@@ -12,7 +12,8 @@ namespace curlew::sim {
 [[nodiscard]] std::vector<TimeSpan> merge_overlapping_spans(std::vector<TimeSpan> spans);
 
 /// Knows when each vote of one host lies to it: while any server of its group does, or a path's
-/// minimum delay is below the declared one. Times may come in any order.
+/// minimum delay is below the declared one. A relay also counts while its own fault model does not
+/// hold. Times may come in any order.
 class LiarCounter {
  public:
   LiarCounter(const Scenario& scenario, std::size_t host_index);

@@ -27,6 +27,7 @@ enum class RandomStream : std::uint8_t {
   kHostLoad,
   kCrystalNoise,
   kNicClock,
+  kRelayFleet,
 };
 
 /// SplitMix64 with distributions whose output, unlike that of <random>, does not depend on the

@@ -3,11 +3,31 @@
 #include <algorithm>
 #include <cmath>
 #include <set>
+#include <utility>
 
 namespace curlew::sim {
 
+bool Server::is_subject_to(const Event& event) const {
+  if (event.has_kind<ServerHoldover>()) {
+    return kind == SourceKind::kNtp;
+  }
+  if (event.has_kind<SourceUnlock>()) {
+    return needs_max_error();
+  }
+  if (event.has_kind<KissReply>()) {
+    return !needs_max_error();
+  }
+  return kind != SourceKind::kPhc ||
+         !(event.is_network_effect() || event.has_kind<PollLockstep, FakeDelay>());
+}
+
 bool Server::serves_site(std::size_t client_site_index) const {
-  return selects_index(client_site_indexes, client_site_index);
+  if (polled_by == Pollers::kRelays) {
+    return false;
+  }
+  return client_site_indexes.empty() && (is_relay() || kind == SourceKind::kPhc)
+             ? client_site_index == site_index
+             : selects_index(client_site_indexes, client_site_index);
 }
 
 Duration Link::get_lowest_delay() const {
@@ -16,6 +36,12 @@ Duration Link::get_lowest_delay() const {
 
 Duration Link::get_mean_delay() const {
   return delay + jitter + round_to_duration(utilization * to_nanoseconds(queue_mean));
+}
+
+bool Scenario::has_relays() const { return std::ranges::any_of(servers, &Server::is_relay); }
+
+std::size_t Scenario::find_relay_host(std::size_t server_index) const {
+  return std::ranges::find(hosted_relay_indexes, server_index) - hosted_relay_indexes.begin();
 }
 
 std::size_t Scenario::get_host_count() const {
@@ -70,6 +96,9 @@ const Link* Scenario::find_link(std::size_t site_index, std::size_t other_site_i
 }
 
 MinDelays Scenario::get_declared_delays(std::size_t site_index, std::size_t server_index) const {
+  if (servers[server_index].kind == SourceKind::kPhc) {
+    return {};
+  }
   const Duration min_delay =
       find_link(site_index, servers[server_index].site_index)->min_delay.value_or(Duration{});
   const MinDelays& error = servers[server_index].declaration_error;
@@ -82,14 +111,18 @@ std::size_t Scenario::get_liar_limit(std::size_t site_index) const {
 }
 
 bool Scenario::is_host_selected(const Event& event, std::size_t host_index) const {
-  return (!event.hosts || event.hosts->contains_host(host_index)) &&
-         event.selects_site(get_site_index(host_index));
+  const bool is_selected =
+      is_relay_fleet()
+          ? !event.hosts && selects_index(event.relay_indexes, hosted_relay_indexes[host_index])
+          : event.relay_indexes.empty() && (!event.hosts || event.hosts->contains_host(host_index));
+  return is_selected && event.selects_site(get_site_index(host_index));
 }
 
 bool Scenario::is_path_selected(const Event& event, std::size_t host_index,
                                 std::size_t server_index) const {
   const bool is_local = servers[server_index].site_index == get_site_index(host_index);
-  return event.selects_server(server_index) && is_host_selected(event, host_index) &&
+  return event.selects_server(server_index) && servers[server_index].is_subject_to(event) &&
+         is_host_selected(event, host_index) &&
          event.links != (is_local ? LinkSelector::kRemote : LinkSelector::kLocal);
 }
 
@@ -98,7 +131,7 @@ Random Scenario::make_event_stream(const Event& event) const {
   const std::size_t earlier_count = std::count_if(events.data(), &event, [&](const Event& other) {
     return other.effect.index() == kind_index;
   });
-  return {seed, RandomStream::kEvent, kind_index, earlier_count};
+  return {get_world_seed(), RandomStream::kEvent, kind_index, earlier_count};
 }
 
 Scenario scale_scenario(Scenario scenario, std::size_t host_count) {
@@ -121,6 +154,50 @@ Scenario scale_scenario(Scenario scenario, std::size_t host_count) {
       event.hosts = {first, std::max(scale_boundary(event.hosts->last + 1), first + 1) - 1};
     }
   }
+  return scenario;
+}
+
+Scenario scale_duration(Scenario scenario, Duration scored_duration) {
+  const double factor =
+      to_seconds(scored_duration) / to_seconds(scenario.duration - scenario.warmup);
+  const auto scale_length = [&](Duration length) {
+    return length == Duration::zero()
+               ? length
+               : std::max(round_to_duration(factor * to_nanoseconds(length)), Duration{1});
+  };
+  const auto scale_time = [&](ScenarioTime time) {
+    return std::min(time, scenario.warmup) +
+           scale_length(std::max(time - scenario.warmup, Duration::zero()));
+  };
+  for (Event& event : scenario.events) {
+    if (event.has_kind<LeapSecond>()) {
+      // The leap second must still end the month.
+      const ScenarioTime time = std::chrono::floor<std::chrono::seconds>(scale_time(event.at));
+      scenario.start_time += std::exchange(event.at, time) - time;
+      continue;
+    }
+    if (event.every && event.at < scenario.warmup) {
+      continue;
+    }
+    if (event.duration) {
+      const Duration length = scale_time(event.at + *event.duration) - scale_time(event.at);
+      // A short downtime would otherwise become shorter than the start of a process.
+      constexpr Duration kMinDowntime = std::chrono::seconds{5};
+      event.duration =
+          std::max(length, event.requires_duration() ? std::min(*event.duration, kMinDowntime)
+                                                     : Duration{1});
+    }
+    if (auto* congestion = std::get_if<Congestion>(&event.effect);
+        congestion != nullptr && event.at >= scenario.warmup) {
+      congestion->fill = scale_length(congestion->get_fill_time());
+      congestion->drain = scale_length(congestion->get_drain_time());
+    }
+    event.at = scale_time(event.at);
+    if (event.every) {
+      event.every = scale_length(*event.every);
+    }
+  }
+  scenario.duration = scenario.warmup + scored_duration;
   return scenario;
 }
 

@@ -58,10 +58,14 @@ struct Site {
   std::size_t background_host_count = 0;
 };
 
+enum class SourceKind : std::uint8_t { kNtp, kRelay, kPtp, kPhc };
+/// Which machines of its client sites poll a server.
+enum class Pollers : std::uint8_t { kAll, kHosts, kRelays };
+
 struct Server {
   std::string name;
   std::size_t site_index = 0;
-  /// Empty means all sites.
+  /// Empty means all sites, or the own site of a relay or a hardware clock.
   std::vector<std::size_t> client_site_indexes;
   Duration error = std::chrono::microseconds{1};
   Duration service_time = std::chrono::microseconds{5};
@@ -75,7 +79,18 @@ struct Server {
   /// Both are in lower case, and empty by default.
   std::string group;
   std::string network;
+  SourceKind kind = SourceKind::kNtp;
+  Pollers polled_by = Pollers::kAll;
+  /// What the hosts configure for a PTP server or a hardware clock.
+  std::optional<Duration> max_error;
 
+  [[nodiscard]] bool is_relay() const { return kind == SourceKind::kRelay; }
+  [[nodiscard]] bool needs_max_error() const {
+    return kind == SourceKind::kPtp || kind == SourceKind::kPhc;
+  }
+  /// Whether the kind of `event` can affect this kind of source.
+  [[nodiscard]] bool is_subject_to(const Event& event) const;
+  /// Whether the hosts of the site poll it.
   [[nodiscard]] bool serves_site(std::size_t client_site_index) const;
 };
 
@@ -97,11 +112,20 @@ struct Link {
   /// into `recording`.
   std::filesystem::path recorded_delays;
   std::shared_ptr<const DelayRecording> recording;
+  /// Replaces `min_delay` for the relays.
+  std::optional<Duration> relay_min_delay;
 
   /// Returns the lowest minimum one-way delay that a path can draw.
   [[nodiscard]] Duration get_lowest_delay() const;
   /// Returns the mean one-way delay, with jitter and queueing.
   [[nodiscard]] Duration get_mean_delay() const;
+};
+
+/// The settings in which the relays' machines can differ from the hosts.
+struct RelaySettings {
+  std::optional<std::size_t> tolerated_liars;
+  std::size_t dscp = 0;
+  bool hardware_timestamps = false;
 };
 
 struct Scenario {
@@ -127,7 +151,17 @@ struct Scenario {
   std::vector<Link> links;
   /// The conditions come first.
   std::vector<Event> events;
+  RelaySettings relays;
+  /// Only make_relay_fleet() sets these two: the server index of the relay on each host, and the
+  /// seed of everything that the relays share with the hosts.
+  std::vector<std::size_t> hosted_relay_indexes;
+  std::optional<std::uint64_t> world_seed;
 
+  [[nodiscard]] bool has_relays() const;
+  [[nodiscard]] bool is_relay_fleet() const { return !hosted_relay_indexes.empty(); }
+  /// Returns the host of a relay fleet that runs the relay `server_index`.
+  [[nodiscard]] std::size_t find_relay_host(std::size_t server_index) const;
+  [[nodiscard]] std::uint64_t get_world_seed() const { return world_seed.value_or(seed); }
   [[nodiscard]] std::size_t get_host_count() const;
   [[nodiscard]] bool has_priority() const { return dscp == priority_dscp; }
   [[nodiscard]] std::size_t get_site_index(std::size_t host_index) const;
@@ -157,6 +191,10 @@ inline constexpr Duration kMaxDeclaredDelay = std::chrono::seconds{1};
 /// Scales site sizes and event host ranges to `host_count` hosts, from 1 to kMaxHostCount. A range
 /// keeps at least one host. Hosts that are left out become background hosts.
 [[nodiscard]] Scenario scale_scenario(Scenario scenario, std::size_t host_count);
+
+/// Scales the time after the warmup to `scored_duration`, and with it the starts, lengths and ramps
+/// of the events. Rates stay the same, and so does a repeated event that starts in the warmup.
+[[nodiscard]] Scenario scale_duration(Scenario scenario, Duration scored_duration);
 
 /// Gives each link without a min_delay one of `share` x its delay, and every server the fine root
 /// distance.

@@ -219,6 +219,8 @@ Event read_event(TomlValue table, const Scenario& scenario, bool is_condition) {
 Scenario read_scenario(TomlValue root) {
   Scenario scenario;
   read_fields(root, scenario, scenario);
+  scenario.relays = {.dscp = scenario.dscp, .hardware_timestamps = scenario.hardware_timestamps};
+  read_fields(root.find_key("relays"), scenario, scenario.relays);
   const TomlValue oscillator = root.find_key("oscillator");
   read_fields(oscillator, scenario, scenario.oscillator);
   if (const TomlValue cycles = oscillator.find_key("temperature_cycles"); cycles.is_present()) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <chrono>
 #include <cstdint>
@@ -27,7 +28,7 @@ inline constexpr std::array<std::string_view, std::variant_size_v<Effect>> kKind
     "temperature_step", "restart",          "pause",          "disk_fault",
     "freeze",           "suspend",          "counter_jump",   "frequency_step",
     "leap_second",      "correlated_queue", "tcp_flow",       "multipath",
-    "latency",          "server_holdover",  "nic_fault"};
+    "latency",          "server_holdover",  "nic_fault",      "source_unlock"};
 
 inline constexpr std::size_t kMaxSiteCount = 1'000;
 inline constexpr std::size_t kMaxTotalServerCount = 1'000;
@@ -68,6 +69,13 @@ void visit_fields(auto& visitor, Scenario& scenario) {
   visitor.visit_duration("nic_read_time", scenario.nic_read_time, 0s, 1s);
 }
 
+void visit_fields(auto& visitor, RelaySettings& settings) {
+  visitor.visit_integer("tolerated_liars", settings.tolerated_liars, 0,
+                        get_tolerated_liar_count(kMaxServerCount));
+  visitor.visit_integer("dscp", settings.dscp, 0, kMaxDscp);
+  visitor.visit_boolean("hardware_timestamps", settings.hardware_timestamps);
+}
+
 void visit_fields(auto& visitor, OscillatorSettings& settings) {
   visitor.visit_range("frequency_error_ppm", settings.frequency_error_ppm, kMaxFrequencyPpm);
   visitor.visit_range("drift_ppm_per_day", settings.drift_ppm_per_day, kMaxFrequencyPpm);
@@ -101,15 +109,28 @@ void visit_fields(auto& visitor, Server& server) {
   visitor.visit_name("name", server.name);
   visitor.visit_site("site", server.site_index);
   visitor.visit_sites("clients", server.client_site_indexes, 0, kMaxSiteCount);
-  visitor.visit_duration("error", server.error, 0s, 10s);
+  visitor.visit_choice("kind", server.kind, {"ntp", "relay", "ptp", "phc"});
+  if (!server.is_relay()) {
+    visitor.visit_choice("polled_by", server.polled_by, {"all", "hosts", "relays"});
+    visitor.visit_duration("error", server.error, 0s, 10s);
+    visitor.visit_duration("offset", server.offset, -10s, 10s);
+  }
+  if (server.needs_max_error()) {
+    visitor.visit_duration("max_error", server.max_error,
+                           std::max(server.error + std::chrono::abs(server.offset), Duration{1}),
+                           20s, kRequired);
+  }
   visitor.visit_duration("service_time", server.service_time, 0s, 1s);
-  visitor.visit_boolean("fine_root_distance", server.fine_root_distance);
-  visitor.visit_boolean("interleaved", server.interleaved);
+  if (server.kind == SourceKind::kNtp) {
+    visitor.visit_boolean("fine_root_distance", server.fine_root_distance);
+    visitor.visit_duration("min_dispersion", server.min_dispersion, 0s, 10s);
+  }
+  if (!server.needs_max_error()) {
+    visitor.visit_boolean("interleaved", server.interleaved);
+  }
   visitor.visit_duration("transmit_latency", server.transmit_latency, 0s, 1s);
   visitor.visit_label("group", server.group);
   visitor.visit_label("network", server.network);
-  visitor.visit_duration("offset", server.offset, -10s, 10s);
-  visitor.visit_duration("min_dispersion", server.min_dispersion, 0s, 10s);
   visitor.visit_duration("forward_declaration_error", server.declaration_error.forward,
                          -kMaxDeclaredDelay, kMaxDeclaredDelay);
   visitor.visit_duration("reverse_declaration_error", server.declaration_error.reverse,
@@ -127,12 +148,14 @@ void visit_fields(auto& visitor, Link& link) {
   visitor.visit_duration("queue_mean", link.queue_mean, 0s, kMaxDelay);
   visitor.visit_number("loss", link.loss, 0, 1);
   visitor.visit_duration("min_delay", link.min_delay, 0s, kMaxDeclaredDelay);
+  visitor.visit_duration("relay_min_delay", link.relay_min_delay, 0s, kMaxDeclaredDelay);
   visitor.visit_path("recorded_delays", link.recorded_delays);
 }
 
 void visit_selectors(auto& visitor, Event& event) {
   visitor.visit_sites("sites", event.site_indexes, 0, kMaxSiteCount);
   visitor.visit_hosts("hosts", event.hosts);
+  visitor.visit_servers("relays", event.relay_indexes);
   visitor.visit_servers("servers", event.server_indexes);
   if (event.is_network_effect()) {
     visitor.visit_choice("links", event.links, {"all", "local", "remote"});
@@ -258,6 +281,11 @@ void visit_fields(auto& visitor, ServerHoldover& holdover) {
   visitor.visit_number("dispersion_rate_ppm", holdover.dispersion_rate_ppm, 0, 1000, kRequired);
   visitor.visit_number("drift_ppm", holdover.drift_ppm, 0, holdover.dispersion_rate_ppm);
   visitor.visit_duration("update_interval", holdover.update_interval, 1s, kMaxTime);
+}
+
+void visit_fields(auto& visitor, SourceUnlock& unlock) {
+  visitor.visit_duration("step", unlock.step, -kMaxStep, kMaxStep);
+  visitor.visit_number("rate_ppm", unlock.rate_ppm, -1e6, 1e6);
 }
 
 void visit_fields(auto& visitor, AdaptiveError& error) {

@@ -5,6 +5,8 @@
 #include <set>
 
 #include "bench/sim/event_timeline.h"
+#include "bench/sim/relay_fleet.h"
+#include "bench/sim/scenario_file.h"
 #include "bench/sim/scenario_schema.h"
 #include "common/duration_text.h"
 #include "common/text.h"
@@ -64,10 +66,12 @@ void check_topology(const Scenario& scenario, const ScenarioTables& tables) {
     const std::size_t vote_count = scenario.get_voter_indexes(index).size();
     if (server_indexes.empty() || server_indexes.size() > kMaxServerCount) {
       tables.sites[index].find_key("name").report_error(fmt::format(
-          R"(the hosts of site "{}" must poll 1 to {} servers, got {}; see server.clients)",
-          site.name, kMaxServerCount, server_indexes.size()));
+          R"(the {} of site "{}" must poll 1 to {} servers, got {}; see server.clients)",
+          scenario.is_relay_fleet() ? "relays" : "hosts", site.name, kMaxServerCount,
+          server_indexes.size()));
     } else if (scenario.tolerated_liars > get_tolerated_liar_count(vote_count)) {
-      tables.root.find_key("tolerated_liars")
+      (scenario.is_relay_fleet() ? tables.root.find_key("relays") : tables.root)
+          .find_key("tolerated_liars")
           .report_error(fmt::format(R"(must be at most {} for the {} votes of site "{}", got {})",
                                     get_tolerated_liar_count(vote_count), vote_count, site.name,
                                     *scenario.tolerated_liars));
@@ -137,8 +141,13 @@ void check_path_delay(const Scenario& scenario, const ScenarioTables& tables,
     }
     if (negative_event != nullptr && delay <= Duration::zero()) {
       tables.events[negative_event - scenario.events.data()].find_key(key).report_error(fmt::format(
-          R"(the delay must stay positive, but can reach {} for host {} and server "{}")",
-          format_duration(delay), host_index, server.name));
+          R"(the delay must stay positive, but can reach {} for {} and server "{}")",
+          format_duration(delay),
+          scenario.is_relay_fleet()
+              ? fmt::format(R"(relay "{}")",
+                            scenario.servers[scenario.hosted_relay_indexes[host_index]].name)
+              : fmt::format("host {}", host_index),
+          server.name));
     }
   };
   for (ScenarioTime time{}; time < scenario.duration && !tables.root.has_error();
@@ -156,7 +165,7 @@ void check_route_changes(const Scenario& scenario, const ScenarioTables& tables)
   for (const Event& event : scenario.events) {
     if (const auto* change = std::get_if<RouteChange>(&event.effect)) {
       has_negative_change |= std::min(change->forward, change->reverse) < Duration::zero();
-      if (event.hosts) {
+      if (event.hosts && !scenario.is_relay_fleet()) {
         boundaries.insert({event.hosts->first, event.hosts->last + 1});
       }
     }
@@ -170,6 +179,9 @@ void check_route_changes(const Scenario& scenario, const ScenarioTables& tables)
     host_count += site.host_count;
   }
   boundaries.erase(host_count);
+  for (std::size_t index = 0; index < scenario.hosted_relay_indexes.size(); ++index) {
+    boundaries.insert(index);
+  }
   for (const std::size_t host_index : boundaries) {
     for (const std::size_t index :
          scenario.get_server_indexes(scenario.get_site_index(host_index))) {
@@ -178,12 +190,45 @@ void check_route_changes(const Scenario& scenario, const ScenarioTables& tables)
   }
 }
 
+void check_source_selectors(const Scenario& scenario, const ScenarioTables& tables) {
+  for (std::size_t index = 0; index < scenario.events.size(); ++index) {
+    const Event& event = scenario.events[index];
+    const TomlValue table = tables.events[index];
+    if (event.hosts && !event.relay_indexes.empty()) {
+      table.find_key("relays").report_error("cannot be combined with hosts; use two events");
+    }
+    for (const std::size_t server_index : event.relay_indexes) {
+      if (const Server& server = scenario.servers[server_index]; !server.is_relay()) {
+        table.find_key("relays").report_error(
+            fmt::format(R"(server "{}" does not have kind = "relay")", server.name));
+      }
+    }
+    for (const std::size_t server_index : event.server_indexes) {
+      if (const Server& server = scenario.servers[server_index]; !server.is_subject_to(event)) {
+        table.find_key("servers").report_error(fmt::format(
+            R"({} has no effect on the kind of server "{}")", get_kind_name(event), server.name));
+      }
+    }
+  }
+}
+
+void check_relay_fleet(const Scenario& scenario, const ScenarioTables& tables) {
+  if (!scenario.has_relays()) {
+    return;
+  }
+  const Scenario fleet = make_relay_fleet(scenario);
+  check_topology(fleet, tables);
+  if (!tables.root.has_error()) {
+    check_route_changes(fleet, tables);
+  }
+}
+
 }  // namespace
 
 void validate_scenario(const Scenario& scenario, const ScenarioTables& tables) {
   // Each check relies on the earlier ones.
-  for (const auto run_check :
-       {check_totals, check_topology, check_repetition, check_leap_second, check_route_changes}) {
+  for (const auto run_check : {check_totals, check_topology, check_repetition, check_leap_second,
+                               check_route_changes, check_source_selectors, check_relay_fleet}) {
     if (!tables.root.has_error()) {
       run_check(scenario, tables);
     }

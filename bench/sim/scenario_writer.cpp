@@ -136,6 +136,9 @@ std::string format_scenario(const Scenario& scenario) {
     }
   };
   writer.write_table("", scenario);
+  if (scenario.has_relays()) {
+    writer.write_table("\n[relays]\n", scenario.relays);
+  }
   writer.write_table(scenario.oscillator.temperature_cycles.empty()
                          ? "\n[oscillator]\ntemperature_cycles = []\n"
                          : "\n[oscillator]\n",

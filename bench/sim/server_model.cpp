@@ -51,9 +51,9 @@ void record_reply_departure(InterleavedTable& table, ByteView reply, UnixTime de
 ServerModel::ServerModel(const Scenario& scenario, std::size_t host_index, std::size_t server_index)
     : true_clock_(scenario),
       honest_amplitude_(scenario.servers[server_index].error),
-      honest_phase_(
-          Random(scenario.seed, RandomStream::kServerPhase, scenario.get_group_index(server_index))
-              .draw_duration(kHonestErrorPeriod)),
+      honest_phase_(Random(scenario.get_world_seed(), RandomStream::kServerPhase,
+                           scenario.get_group_index(server_index))
+                        .draw_duration(kHonestErrorPeriod)),
       honest_offset_(scenario.servers[server_index].offset),
       honest_dispersion_(std::max(honest_amplitude_ + std::chrono::abs(honest_offset_),
                                   scenario.servers[server_index].min_dispersion)),
@@ -61,8 +61,7 @@ ServerModel::ServerModel(const Scenario& scenario, std::size_t host_index, std::
       timeline_(scenario,
                 [&](const Event& event) {
                   return (event.is_lie() || event.has_kind<ServerOutage, ServerHoldover>()) &&
-                         event.selects_server(server_index) &&
-                         scenario.is_host_selected(event, host_index);
+                         scenario.is_path_selected(event, host_index, server_index);
                 }),
       random_(scenario.seed, RandomStream::kServerNoise, host_index, server_index),
       scenario_(&scenario),

@@ -128,11 +128,14 @@ void ServerQueue::count_background_hosts() {
 void ServerQueue::count_site_hosts(std::size_t site_index, std::size_t first_host_index) {
   const std::vector<ActiveEvent>& active_events = lockstep_timeline_.get_active_events();
   const Site& site = scenario_->sites[site_index];
-  const auto background_count = static_cast<double>(site.background_host_count);
+  // The background of a relay fleet is the hosts, which do not poll the relays' own servers.
+  const bool has_background = !scenario_->is_relay_fleet() || server_->polled_by == Pollers::kAll;
+  const double background_count =
+      has_background ? static_cast<double>(site.background_host_count) : 0;
   std::vector<double> host_counts(active_events.size() + 1);
   if (site.host_count == 0) {
     host_counts[find_group_index(active_events, [&](const Event& event) {
-      return !event.hosts && event.selects_site(site_index);
+      return !event.hosts && event.relay_indexes.empty() && event.selects_site(site_index);
     })] = background_count;
   }
   // Each host represents an equal share of its site's background hosts.

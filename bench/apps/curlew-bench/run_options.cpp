@@ -3,6 +3,8 @@
 #include "bench/apps/curlew-bench/run_selection.h"
 #include "bench/score/score_format.h"
 #include "bench/sim/scenario_file.h"
+#include "bench/sim/scenario_schema.h"
+#include "common/duration_text.h"
 
 namespace curlew {
 
@@ -10,6 +12,8 @@ void add_scenario_options(Command& command, ScenarioOptions& options) {
   command.add_option("SCENARIO", options.path, "Scenario file").set_required();
   command.add_option("--hosts", options.host_count, "Scale the scenario to this many hosts")
       .set_range(1, sim::kMaxHostCount);
+  command.add_option("--duration", options.scored_duration,
+                     "Scale the time after the warmup, with its events, to this length");
   command.add_option("--seed", options.seed, "Use this seed instead of the scenario's");
   add_declare_option(command, options.declared_share);
   add_route_floors_option(command, options.use_route_floors);
@@ -48,6 +52,17 @@ Result<sim::Scenario> load_selected_scenario(const ScenarioOptions& options) {
   CURLEW_ASSIGN_OR_RETURN(sim::Scenario scenario, sim::load_scenario(options.path));
   if (options.seed) {
     scenario.seed = *options.seed;
+  }
+  if (const std::optional<Duration> duration = options.scored_duration) {
+    const Duration max_duration = sim::schema::kMaxTime - scenario.warmup;
+    const Duration min_duration =
+        std::max<Duration>(scenario.probe_interval, std::chrono::seconds{1});
+    if (*duration < min_duration || *duration > max_duration) {
+      return make_input_error("--duration must be between {} and {}, got {}",
+                              format_duration(min_duration), format_duration(max_duration),
+                              format_duration(*duration));
+    }
+    scenario = sim::scale_duration(scenario, *duration);
   }
   scenario.use_route_floors |= options.use_route_floors;
   if (options.declared_share) {

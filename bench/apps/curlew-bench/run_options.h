@@ -16,6 +16,7 @@ struct ScenarioOptions {
   std::optional<std::int64_t> host_count;
   std::optional<std::int64_t> seed;
   std::optional<double> declared_share;
+  std::optional<Duration> scored_duration;
   bool use_route_floors = false;
 };
 
