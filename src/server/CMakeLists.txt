@@ -1,1 +1,1 @@
-curlew_add_library(curlew_server curlew_ntp curlew_udp Threads::Threads)
+curlew_add_library(curlew_server curlew_client curlew_ntp curlew_udp Threads::Threads)
