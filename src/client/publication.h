@@ -3,6 +3,8 @@
 #include <cstdint>
 #include <optional>
 
+#include "client/relay_state.h"
+
 namespace curlew {
 
 /// In Segment::flags: more servers than may lie named a local clock. Only the audit reads it.
@@ -34,6 +36,8 @@ struct Publication {
   std::int64_t expiry_time_ns = 0;
   /// The answers end where their interval reaches this time, but the wide interval continues.
   std::optional<std::int64_t> ceiling_ns;
+  /// Set if a relay may serve the segment.
+  std::optional<RelayState> relay_state;
 };
 
 }  // namespace curlew

@@ -17,7 +17,7 @@ struct RelayState {
   /// The daemon's Publication::leap_seconds.
   int leap_seconds = 0;
   /// Whether the proved interval is narrower than it is without declarations.
-  bool rests_on_declarations = false;
+  bool rests_on_declaration = false;
 
   bool operator==(const RelayState&) const = default;
 };
@@ -26,7 +26,7 @@ struct RelayState {
 /// or limit is computed from that field, and its value changes by under 2^-49 of itself.
 constexpr void store_relay_state(const RelayState& state, Segment& segment) {
   const std::uint64_t bits =
-      static_cast<std::uint64_t>(state.leap_seconds + 1) | (state.rests_on_declarations ? 4U : 0U);
+      static_cast<std::uint64_t>(state.leap_seconds + 1) | (state.rests_on_declaration ? 4U : 0U);
   segment.rate_ppb =
       std::bit_cast<double>((std::bit_cast<std::uint64_t>(segment.rate_ppb) & ~7ULL) | bits);
   segment.flags |= kRelayFlag;
@@ -39,7 +39,7 @@ constexpr void store_relay_state(const RelayState& state, Segment& segment) {
     return std::nullopt;
   }
   return RelayState{.leap_seconds = static_cast<int>(bits & 3) - 1,
-                    .rests_on_declarations = (bits & 4) != 0};
+                    .rests_on_declaration = (bits & 4) != 0};
 }
 
 }  // namespace curlew

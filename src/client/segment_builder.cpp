@@ -302,6 +302,9 @@ Segment build_segment(const SegmentStart& start, const Publication& publication,
       .flags = (publication.route_compensated ? kRouteCompensatedFlag : 0) |
                (publication.is_untraceable ? kUntraceableFlag : 0)};
 
+  if (publication.relay_state) {
+    store_relay_state(*publication.relay_state, segment);
+  }
   segment.flags |= encode_wide_extension(publication, segment, age, change_per_tick);
   Segment wide_segment = segment;
 

@@ -208,6 +208,7 @@ class ConfigReader {
     config_.guards.requires_durable_ceiling = root.find_key("durable_ceiling").get_boolean(false);
     read_path(find_path_key(root, "vmclock"), config_.guards.vmclock_path);
     config_.use_route_floors = root.find_key("route_floors").get_boolean(false);
+    config_.is_relay = root.find_key("relay").get_boolean(false);
     config_.tolerance = root.find_key("tolerance").get_duration(1us, 1ms, config_.tolerance);
     config_.log_level =
         static_cast<LogLevel>(root.find_key("log_level").get_choice(kLogLevelNames));

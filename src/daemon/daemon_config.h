@@ -77,6 +77,8 @@ struct DaemonConfig {
   OscillatorEnvelope envelope;
   /// See EstimatorSettings::use_route_floors.
   bool use_route_floors = false;
+  /// See HostSettings::is_relay.
+  bool is_relay = false;
   /// The bound that the host must keep. Only the alerts use it.
   Duration tolerance = std::chrono::microseconds{100};
   /// Unset selects the TSC where the kernel uses it, and CLOCK_MONOTONIC_RAW elsewhere.

@@ -33,6 +33,11 @@ struct AdvertisedError {
   bool is_local_reference = false;
   /// Whether `root_distance` includes the error of a Curlew host, which no declaration describes.
   bool is_fed_by_curlew = false;
+  /// A relay's `root_distance` is a proved interval, which no `max_error` replaces.
+  bool is_relay = false;
+  /// Whether `root_distance` itself rests on a declaration. The exchange then says nothing about
+  /// the bound without declarations.
+  bool rests_on_declaration = false;
 
   bool operator==(const AdvertisedError&) const = default;
 };

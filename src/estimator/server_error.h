@@ -38,7 +38,7 @@ struct HealthyState {
 [[nodiscard]] inline std::optional<Duration> get_server_error(const AdvertisedError& reply,
                                                               std::optional<Duration> max_error,
                                                               const HealthyState& healthy_state) {
-  if (!max_error) {
+  if (!max_error || reply.is_relay) {
     return reply.root_distance;
   }
   if (!healthy_state.has_source_of(reply) || !healthy_state.has_reference_age_of(reply)) {

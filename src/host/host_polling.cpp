@@ -176,6 +176,9 @@ void Host::handle_packet(std::size_t server_index, ByteView packet, CounterTicks
     state.observe_timekeeper();
     state.save_scheduler.request_early_save();
   }
+  if (state.settings.is_relay) {
+    state.servers.reject_derived_source(server_index, reply);
+  }
   state.servers.reject_timing_loop(server_index, reply, counter_time);
   state.servers.apply_max_error(server_index, reply);
   if (reply.status == ReplyStatus::kMeasured ||

@@ -107,6 +107,7 @@ void Host::reconfigure(const HostSettings& settings, CounterTicks now) {
       previous.needs_reconfiguration(state.identities, state_indexes) ||
       settings.envelope != previous_settings.envelope ||
       settings.use_route_floors != previous_settings.use_route_floors;
+  state.timekeeper.set_relay(settings.is_relay);
   if (is_estimator_changed) {
     state.timekeeper.reconfigure(settings, state.identities.get_votes(), state_indexes);
   }

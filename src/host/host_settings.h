@@ -54,6 +54,8 @@ struct HostSettings {
   OscillatorEnvelope envelope;
   /// See EstimatorSettings::use_route_floors.
   bool use_route_floors = false;
+  /// Accepts only original sources, and publishes segments that `curlew-server --relay` serves.
+  bool is_relay = false;
   /// Mean time between two requests to one server.
   Duration poll_interval = std::chrono::seconds{1};
   /// The shortest mean time between them while faster polls narrow the bound; unset for the

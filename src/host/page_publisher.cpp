@@ -19,7 +19,8 @@ PagePublisher::PagePublisher(PageWriter& page_writer, HostObserver& observer, Co
       reported_sequence_(page_writer.get_sequence()) {}
 
 void PagePublisher::publish_estimate(const Estimate& estimate, const LeapState& leap_state,
-                                     std::optional<UnixTime> ceiling, CounterTicks now) {
+                                     std::optional<UnixTime> ceiling, CounterTicks now,
+                                     std::optional<RelayState> relay_state) {
   constexpr Duration kLeapDuration = std::chrono::seconds{1};
   const auto to_page_time = [&leap_state](UnixTime time) {
     return (time - leap_state.offset).time_since_epoch().count();
@@ -53,7 +54,8 @@ void PagePublisher::publish_estimate(const Estimate& estimate, const LeapState& 
        .leap_seconds = leap_state.direction,
        .leap_time_ns = leap_state.leap_time.time_since_epoch().count(),
        .expiry_time_ns = expiry_time ? to_page_time(*expiry_time) : 0,
-       .ceiling_ns = ceiling ? std::optional{to_page_time(*ceiling)} : std::nullopt});
+       .ceiling_ns = ceiling ? std::optional{to_page_time(*ceiling)} : std::nullopt,
+       .relay_state = relay_state});
   report_new_segment();
 }
 

@@ -24,7 +24,8 @@ class PagePublisher {
   /// `estimate` applies at `now`, and no answer reaches `ceiling`. Both are on the continuous
   /// scale.
   void publish_estimate(const Estimate& estimate, const LeapState& leap_state,
-                        std::optional<UnixTime> ceiling, CounterTicks now);
+                        std::optional<UnixTime> ceiling, CounterTicks now,
+                        std::optional<RelayState> relay_state = {});
   /// As the functions of PageWriter with the same names.
   void publish_unsynchronized();
   void end_estimate(std::int64_t served_time_ns = -kMaxTimeNs);

@@ -284,7 +284,12 @@ void ServerSet::fill_status(std::size_t server_index, CounterTime now, ServerSta
              status.verdict == ServerVerdict::kInvalidReplies) {
     status.reason += fmt::format(" ({})", get_reply_status_name(server.last_drop_reason));
   }
-  if (server.is_fed_by_curlew) {
+  if (server.is_derived_source && !server.has_fresh_exchange(now)) {
+    status.reason = fmt::format(
+        "with relay = true, only an original source counts: one with a stratum below {}, whose "
+        "time comes from no Curlew host",
+        kRelayStratum);
+  } else if (server.is_fed_by_curlew) {
     status.reason += "; its time comes from the chrony feed of a Curlew host";
   }
   if (server.last_exchange) {

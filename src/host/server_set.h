@@ -13,6 +13,7 @@
 #include "host/polling/path_poller.h"
 #include "host/polling/request_backoff.h"
 #include "ntp/client_association.h"
+#include "ntp/relay_identity.h"
 
 namespace curlew {
 
@@ -41,6 +42,8 @@ struct ServerState {
   bool is_duplicate = false;
   /// Of the last measurement.
   bool is_fed_by_curlew = false;
+  /// Whether reject_derived_source() dropped the last valid reply.
+  bool is_derived_source = false;
   /// Of `settings.min_delays`. It is a copy of the timekeeper's, which outlasts reloads and
   /// restarts.
   DeclarationState declaration_state = DeclarationState::kTrusted;
@@ -101,6 +104,18 @@ class ServerSet {
       if (reply.measurement.is_fed_by_curlew && !has_independent_server(now)) [[unlikely]] {
         reply.status = ReplyStatus::kUnsynchronized;
       }
+    }
+  }
+
+  /// For a relay: drops a reply whose time may come from a relay or from another Curlew host.
+  void reject_derived_source(std::size_t server_index, ReplyResult& reply) {
+    if (is_drop_reason(reply.status)) {
+      return;
+    }
+    servers_[server_index].is_derived_source =
+        reply.measurement.stratum >= kRelayStratum || reply.measurement.is_fed_by_curlew;
+    if (servers_[server_index].is_derived_source) {
+      reply.status = ReplyStatus::kUnsynchronized;
     }
   }
 

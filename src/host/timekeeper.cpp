@@ -51,6 +51,7 @@ Timekeeper::Timekeeper(const HostSettings& settings, const ResumePlan& plan, Vot
       plausibility_guard_(settings.system_time, now_),
       leap_tracker_(votes_,
                     plan.calibration != nullptr ? plan.calibration->leap_state : LeapState{}) {
+  set_relay(settings.is_relay);
   create_estimator(settings);
   if (plan.calibration != nullptr && plan.is_same_oscillator) {
     has_restored_estimator_ = restore_estimator(*estimator_, plan, state_indexes, now_);

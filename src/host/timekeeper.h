@@ -76,6 +76,9 @@ class Timekeeper {
   /// Continues after a contradiction that an earlier process found.
   void restore_contradiction();
 
+  /// See HostSettings::is_relay. It applies from the next publication.
+  void set_relay(bool is_relay) { is_relay_ = is_relay; }
+
   /// As the functions of PagePublisher with the same names.
   [[nodiscard]] bool is_untraceable() const { return publisher_.is_untraceable(); }
   void set_untraceable(bool is_untraceable) {
@@ -189,6 +192,7 @@ class Timekeeper {
   void end_inherited_segment_at_dispute();
   void check_unattended_page(const Bound& bound);
   [[nodiscard]] bool ignores_leap_second(const Segment& segment) const;
+  [[nodiscard]] std::optional<RelayState> find_relay_state(const Estimate& estimate);
   [[nodiscard]] bool agrees_with_page(const Bound& bound) const;
   [[nodiscard]] bool defer_withdrawal(const Estimate& estimate);
   [[nodiscard]] ServiceLimit find_limit(CounterTicks now) const;
@@ -238,6 +242,7 @@ class Timekeeper {
   /// A restored estimator may have only a rate.
   bool has_restored_bound_ = false;
   bool is_contradicted_ = false;
+  bool is_relay_ = false;
   bool is_earliest_confirmed_ = false;
   bool is_latest_confirmed_ = false;
   /// Set while the inherited segment is from a withdrawn bound.

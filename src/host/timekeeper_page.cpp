@@ -121,7 +121,8 @@ void Timekeeper::publish_estimate(const Estimate& estimate) {
   if (!is_redundant) {
     report_undeclared_bound();
     publisher_.publish_estimate(estimate, leap_tracker_.get_state(),
-                                jump_guard_.get_answer_ceiling(), now_ticks_);
+                                jump_guard_.get_answer_ceiling(), now_ticks_,
+                                find_relay_state(estimate));
   }
   const bool is_awaiting_save =
       is_at_answer_ceiling(estimate.time) && can_answer_after(estimate, {});
@@ -169,6 +170,19 @@ void Timekeeper::publish_estimate(const Estimate& estimate) {
   } else {
     alarms_.clear_alarm(AlarmKind::kBehindServedTime);
   }
+}
+
+std::optional<RelayState> Timekeeper::find_relay_state(const Estimate& estimate) {
+  if (!is_relay_) {
+    return std::nullopt;
+  }
+  const Bound& proved = estimate.proved_bound;
+  const std::optional<Bound> undeclared = estimator_->find_undeclared_bound();
+  return RelayState{.leap_seconds = leap_tracker_.get_state().direction,
+                    .rests_on_declaration = !undeclared || undeclared->earliest < proved.earliest ||
+                                            undeclared->latest > proved.latest ||
+                                            undeclared->min_rate < proved.min_rate ||
+                                            undeclared->max_rate > proved.max_rate};
 }
 
 void Timekeeper::withhold_time(ServiceLimit limit) {

@@ -10,29 +10,33 @@ InterleavedTable::InterleavedTable(std::size_t entry_count, bool is_shared)
       buckets_(std::max<std::size_t>(entry_count / bucket_size_, 1)),
       is_shared_(is_shared) {}
 
-NtpTimestamp InterleavedTable::insert_reply(NtpTimestamp receive, NtpTimestamp transmit) {
+NtpTimestamp InterleavedTable::insert_reply(NtpTimestamp receive, NtpTimestamp transmit,
+                                            TransmitError error) {
   for (receive |= kStoredBit;; receive += 2 * kStoredBit) {
     Bucket& bucket = get_bucket(receive);
     const std::unique_lock lock = lock_bucket(bucket);
     if (bucket.find_entry(receive) == nullptr) {
       bucket.size = std::min(bucket.size + 1, bucket_size_);
       std::shift_right(bucket.entries.begin(), bucket.entries.begin() + bucket.size, 1);
-      bucket.entries.front() = {receive, transmit};
+      bucket.entries.front() = {receive, transmit, error};
       return receive;
     }
   }
 }
 
-void InterleavedTable::update_transmit_timestamp(NtpTimestamp receive, NtpTimestamp transmit) {
+void InterleavedTable::update_transmit_timestamp(NtpTimestamp receive, NtpTimestamp transmit,
+                                                 TransmitError error) {
   Bucket& bucket = get_bucket(receive);
   const std::unique_lock lock = lock_bucket(bucket);
   if (Entry* const entry = bucket.find_entry(receive);
-      entry != nullptr && entry->receive == receive) {
-    *entry = {receive & ~kStoredBit, transmit};
+      entry != nullptr && entry->receive == receive &&
+      entry->error.reference_id == error.reference_id) {
+    *entry = {receive & ~kStoredBit, transmit, error};
   }
 }
 
-std::optional<NtpTimestamp> InterleavedTable::take_transmit_timestamp(NtpTimestamp receive) {
+std::optional<NtpTimestamp> InterleavedTable::take_transmit_timestamp(NtpTimestamp receive,
+                                                                      TransmitError* error) {
   Bucket& bucket = get_bucket(receive);
   const std::unique_lock lock = lock_bucket(bucket);
   Entry* const entry = bucket.find_entry(receive);
@@ -40,6 +44,9 @@ std::optional<NtpTimestamp> InterleavedTable::take_transmit_timestamp(NtpTimesta
     return std::nullopt;
   }
   const NtpTimestamp transmit = entry->transmit;
+  if (error != nullptr) {
+    *error = entry->error;
+  }
   std::shift_left(entry, bucket.entries.data() + bucket.size--, 1);
   return transmit;
 }

@@ -15,7 +15,7 @@ struct RelayIdentity {
   /// get_relay_tag() of the relay's clock page.
   std::uint32_t tag = 0;
   /// Whether the root distance holds only if the relay's declarations do.
-  bool rests_on_declarations = false;
+  bool rests_on_declaration = false;
   /// Whether the relay's time comes from free-running clocks.
   bool is_untraceable = false;
 
@@ -37,7 +37,7 @@ inline constexpr std::uint32_t kRelayTagMask = kRelayUntraceableBit - 1;
 
 [[nodiscard]] constexpr std::uint32_t encode_relay_identity(const RelayIdentity& identity) {
   using namespace ntp_detail;
-  return kRelayPrefix << 24 | (identity.rests_on_declarations ? kRelayDeclarationBit : 0) |
+  return kRelayPrefix << 24 | (identity.rests_on_declaration ? kRelayDeclarationBit : 0) |
          (identity.is_untraceable ? kRelayUntraceableBit : 0) | (identity.tag & kRelayTagMask);
 }
 
@@ -49,7 +49,7 @@ inline constexpr std::uint32_t kRelayTagMask = kRelayUntraceableBit - 1;
     return std::nullopt;
   }
   return RelayIdentity{.tag = reference_id & kRelayTagMask,
-                       .rests_on_declarations = (reference_id & kRelayDeclarationBit) != 0,
+                       .rests_on_declaration = (reference_id & kRelayDeclarationBit) != 0,
                        .is_untraceable = (reference_id & kRelayUntraceableBit) != 0};
 }
 

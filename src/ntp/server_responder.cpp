@@ -63,14 +63,26 @@ RequestStatus ServerResponder::answer_request(ByteView request, const ReferenceR
   const bool is_stored = interleaved_table_ != nullptr && header->origin != 0 &&
                          header->receive != header->transmit && reading.stratum != 0 &&
                          reading.leap != LeapIndicator::kUnsynchronized;
+  Duration root_dispersion = reading.root_dispersion;
   if (is_stored) {
-    const auto previous_transmit = interleaved_table_->take_transmit_timestamp(header->origin);
+    const TransmitError error = TransmitError::from_reading(reading);
+    TransmitError previous_error;
+    const auto previous_transmit =
+        interleaved_table_->take_transmit_timestamp(header->origin, &previous_error);
+    const NtpTimestamp exact_receive = reply_header.receive;
     reply_header.receive =
-        interleaved_table_->insert_reply(reply_header.receive, reply_header.transmit);
-    if (previous_transmit) {
+        interleaved_table_->insert_reply(exact_receive, reply_header.transmit, error);
+    if (previous_transmit && previous_error.reference_id == error.reference_id) {
       reply_header.origin = header->receive;
       reply_header.transmit = *previous_transmit;
+      root_dispersion =
+          std::max(root_dispersion, from_ntp_fine_short(previous_error.root_dispersion));
     }
+    if (error.reference_id != 0) {
+      // The table has made the receive timestamp unique, in units of under 1/4 ns.
+      root_dispersion += Duration{(reply_header.receive - exact_receive + 3) / 4};
+    }
+    reply_header.root_dispersion = to_ntp_short(root_dispersion);
   }
   // A basic client returns this value as its next origin, which must select no stored reply.
   reply_header.transmit = clear_stored_bit(reply_header.transmit);
@@ -85,8 +97,7 @@ RequestStatus ServerResponder::answer_request(ByteView request, const ReferenceR
   }
   encode_header(reply_header, reply);
   if (has_fine_root_field && reading.has_fine_root_distance) {
-    append_fine_root_distance({.root_dispersion = to_ntp_fine_short(reading.root_dispersion)},
-                              reply);
+    append_fine_root_distance({.root_dispersion = to_ntp_fine_short(root_dispersion)}, reply);
   }
   if (authenticator != nullptr) {
     authenticator->sign_packet(reply);

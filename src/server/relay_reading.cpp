@@ -88,7 +88,7 @@ ReferenceReading make_relay_reading(const Segment& segment, std::uint64_t counte
           .has_fine_root_distance = true,
           .reference_id =
               encode_relay_identity({.tag = get_relay_tag(counter_key),
-                                     .rests_on_declarations = state->rests_on_declarations,
+                                     .rests_on_declaration = state->rests_on_declaration,
                                      .is_untraceable = (segment.flags & kUntraceableFlag) != 0})};
 }
 

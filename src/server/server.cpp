@@ -13,7 +13,7 @@ namespace {
 // Queue capacity of one listen address. The kernel charges 0.8 to 4 KiB for a request, depending on
 // the driver, so this holds at least 8,000 simultaneous requests.
 constexpr std::size_t kQueueCapacityBytes = std::size_t{32} << 20;
-// Four times the documented 262,144 clients, because buckets fill unevenly. The table takes 19 MiB.
+// Four times the documented 262,144 clients, because buckets fill unevenly. The table takes 27 MiB.
 constexpr std::size_t kInterleavedEntryCount = std::size_t{1} << 20;
 
 }  // namespace

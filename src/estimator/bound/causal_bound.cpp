@@ -69,6 +69,10 @@ std::optional<CausalBound> CausalBound::replay_log(const ExchangeLog& log,
 
 void CausalBound::add_exchange(const LoggedExchange& logged) {
   const Exchange& exchange = logged.exchange;
+  if (declaration_mode_ != DeclarationMode::kApplied && exchange.advertised_error &&
+      exchange.advertised_error->rests_on_declaration) {
+    return;
+  }
   sources_[exchange.server_index].add_limits(
       declaration_mode_ == DeclarationMode::kApplied
           ? SourceLimits::from_exchange(exchange, logged.min_width, integrator_)

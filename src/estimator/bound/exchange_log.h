@@ -119,7 +119,8 @@ struct ExchangeLog {
 [[nodiscard]] inline bool is_declared(const Exchange& exchange) {
   return exchange.min_delays != MinDelays{} ||
          (exchange.advertised_error &&
-          exchange.advertised_error->root_distance > exchange.root_distance);
+          (exchange.advertised_error->rests_on_declaration ||
+           exchange.advertised_error->root_distance > exchange.root_distance));
 }
 
 }  // namespace curlew

@@ -28,6 +28,8 @@ void visit_tagged_fields(MaybeConst<AdvertisedError> auto& error, auto&& visitor
   visitor(4, error.stratum);
   visitor(5, error.is_local_reference);
   visitor(6, error.is_fed_by_curlew);
+  visitor(7, error.is_relay);
+  visitor(8, error.rests_on_declaration);
 }
 
 /// Visits `value` as its difference from `base`, which is shorter. Both directions wrap around.
