@@ -8,6 +8,7 @@
 #include <sstream>
 
 #include "common/duration_text.h"
+#include "host/route_floors_toml.h"
 
 namespace curlew {
 namespace {
@@ -32,7 +33,7 @@ std::string format_configuration(const sim::Scenario& scenario,
   if (scenario.tolerated_liars) {
     text << "tolerated_liars = " << *scenario.tolerated_liars << '\n';
   }
-  text << "route_floors = " << std::boolalpha << scenario.use_route_floors << '\n';
+  text << format_route_floors(scenario.route_floors);
   for (const ServerAddress& server : environment.servers) {
     text << "[[server]]\nname = " << std::quoted(server.name)
          << "\naddress = " << std::quoted(server.address.to_string()) << '\n';

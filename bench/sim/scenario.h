@@ -13,6 +13,7 @@
 #include "bench/sim/random.h"
 #include "common/units.h"
 #include "estimator/exchange.h"
+#include "estimator/route_floors.h"
 
 // The fields and their defaults are the keys of bench/docs/scenarios.md. Every model keeps
 // references into its Scenario, which must outlive it, and is deterministic for a seed, host and
@@ -138,7 +139,7 @@ struct Scenario {
   Duration poll_interval = std::chrono::seconds{1};
   std::optional<Duration> min_poll_interval;
   std::optional<std::size_t> tolerated_liars;
-  bool use_route_floors = false;
+  RouteFloors route_floors;
   Duration load_interval = std::chrono::minutes{10};
   Duration awake_time = std::chrono::milliseconds{1};
   std::size_t dscp = 0;

@@ -12,6 +12,7 @@
 #include "common/text.h"
 #include "common/time_text.h"
 #include "common/toml_reader.h"
+#include "host/route_floors_toml.h"
 
 namespace curlew::sim {
 namespace {
@@ -60,6 +61,8 @@ class FieldReader {
   void visit_boolean(std::string_view key, bool& field) {
     field = table_.find_key(key).get_boolean(field);
   }
+
+  void visit_route_floors(RouteFloors& floors) { floors = read_route_floors(table_); }
 
   void visit_number(std::string_view key, double& field, double min, double max,
                     Presence presence = kOptional) {

@@ -9,6 +9,7 @@
 #include "common/duration_text.h"
 #include "common/text.h"
 #include "common/time_text.h"
+#include "host/route_floors_toml.h"
 
 namespace curlew::sim {
 namespace {
@@ -47,6 +48,7 @@ class FieldWriter {
     }
   }
   void visit_boolean(std::string_view key, bool value) { write_key(key, value); }
+  void visit_route_floors(const RouteFloors& floors) { text_ += format_route_floors(floors); }
   void visit_number(std::string_view key, double value, auto...) { write_key(key, value); }
   void visit_time(std::string_view key, UnixTime time) { visit_name(key, format_time(time)); }
   void visit_duration(std::string_view key, std::optional<Duration> duration, auto...) {

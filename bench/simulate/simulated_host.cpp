@@ -357,7 +357,7 @@ void SimulatedHost::start_daemon() {
   settings.poll_interval = scenario_.poll_interval;
   settings.min_poll_interval = scenario_.min_poll_interval;
   settings.tolerated_liars = scenario_.tolerated_liars;
-  settings.use_route_floors = scenario_.use_route_floors;
+  settings.route_floors = scenario_.route_floors;
   const std::size_t site_index = scenario_.get_site_index(host_index_);
   for (const std::size_t index : scenario_.get_server_indexes(site_index)) {
     settings.servers.push_back({.name = scenario_.servers[index].name,

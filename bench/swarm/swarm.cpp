@@ -95,7 +95,7 @@ class Swarm {
   [[nodiscard]] GeneratedScenario make_scenario(std::size_t scenario_index) const {
     GeneratedScenario generated = generate_scenario(options_.seed, scenario_index,
                                                     options_.host_count, options_.declared_share);
-    generated.scenario.use_route_floors = options_.use_route_floors;
+    generated.scenario.route_floors = options_.route_floors;
     return generated;
   }
 

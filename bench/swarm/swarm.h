@@ -12,6 +12,7 @@
 #include "bench/score/score.h"
 #include "bench/simulate/simulation.h"
 #include "common/result.h"
+#include "estimator/route_floors.h"
 
 namespace curlew {
 
@@ -21,7 +22,7 @@ struct SwarmOptions {
   std::size_t scenario_count = 100;
   std::size_t host_count = 16;
   std::optional<double> declared_share;
-  bool use_route_floors = false;
+  RouteFloors route_floors;
   std::optional<std::size_t> thread_count;
   /// Shrinking costs some tens of runs, so only this many failures, the first ones, are shrunk.
   std::size_t max_shrink_count = 20;

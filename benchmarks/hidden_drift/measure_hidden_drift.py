@@ -37,7 +37,7 @@ def draw_variant(seed: int) -> Scenario:
 
 def measure_variant(seed: int) -> tuple[int, int, int]:
     """Returns the number of answers, the number of wrong ones, and the largest miss in ns."""
-    command = ReplayCommand(BUILD_DIRECTORY / "bin/curlewctl", has_route_floors=True)
+    command = ReplayCommand(BUILD_DIRECTORY / "bin/curlewctl", route_floors="true")
     _, misses_ns = measure_misses(command, draw_variant(seed))
     return len(misses_ns), int((misses_ns > 0).sum()), int(misses_ns.max(initial=0))
 

@@ -31,7 +31,16 @@ def parse_arguments() -> argparse.Namespace:
     default_build = Path(__file__).resolve().parents[2] / "build"
     build_directory = Path(os.environ.get("CURLEW_BUILD_DIRECTORY", default_build))
     parser.add_argument("--curlewctl", type=Path, default=build_directory / "bin/curlewctl")
-    parser.add_argument("--route-floors", action="store_true", help="permit carried answers")
+    for mode in ("true", "quiet_direction"):
+        # An optional value would consume the command's name.
+        parser.add_argument(
+            "--route-floors" if mode == "true" else f"--route-floors={mode}",
+            action="store_const",
+            const=mode,
+            default="false",
+            dest="route_floors",
+            help=f"replay with route_floors set to {mode}",
+        )
     commands = parser.add_subparsers(dest="command", required=True)
     search = commands.add_parser("search", help="check each seed with and without declarations")
     search.add_argument("--seed", type=int, default=0, help="the first seed")

@@ -32,12 +32,13 @@ class Outcome:
 @dataclass(frozen=True)
 class ReplayCommand:
     curlewctl: Path
-    has_route_floors: bool
+    route_floors: str  # The value of --route-floors.
 
     def make_arguments(self, scenario: Scenario) -> list[str]:
-        options = [f"--tolerated-liars={scenario.tolerated_liars}"]
-        if self.has_route_floors:
-            options.append("--route-floors")
+        options = [
+            f"--tolerated-liars={scenario.tolerated_liars}",
+            f"--route-floors={self.route_floors}",
+        ]
         return [str(self.curlewctl), "replay", *options, "-"]
 
 

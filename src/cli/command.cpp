@@ -63,6 +63,13 @@ double parse_number_option(const std::string& name, const std::string& text) {
   return value;
 }
 
+std::function<std::string(const std::string&)> make_validator(Command::Parser parser) {
+  return [parser = std::move(parser)](const std::string& text) {
+    const Result<> result = parser(text);
+    return result ? std::string() : result.error().message;
+  };
+}
+
 /// Returns the help text of the options that a subcommand of `parent` also accepts.
 std::string format_inherited_options(const CLI::App& parent) {
   const auto options = parent.get_options([&](const CLI::Option* option) {
@@ -231,6 +238,16 @@ CURLEW_INSTANTIATE_OPTION(std::vector<std::filesystem::path>);
 
 Option Command::add_flag(const std::string& name, bool& target, const std::string& description) {
   return Option(*app_->add_flag(name, target, description));
+}
+
+Option Command::add_parsed_option(const std::string& name, Parser parser,
+                                  const std::string& description) {
+  return Option(*app_->add_option(name, description)->check(make_validator(std::move(parser))));
+}
+
+Option Command::add_parsed_flag(const std::string& name, Parser parser,
+                                const std::string& description) {
+  return Option(*app_->add_flag(name, description)->check(make_validator(std::move(parser))));
 }
 
 void Command::set_action(Action action) { state_->actions[app_] = std::move(action); }

@@ -61,6 +61,12 @@ class Command {
 
   Option add_flag(const std::string& name, bool& target, const std::string& description);
 
+  /// Parsers run in the order in which their options were added.
+  using Parser = std::function<Result<>(const std::string& text)>;
+  Option add_parsed_option(const std::string& name, Parser parser, const std::string& description);
+  /// Adds "--name[=VALUE]". Without a value, `parser` gets "true".
+  Option add_parsed_flag(const std::string& name, Parser parser, const std::string& description);
+
   /// Returns a value-initialized object for option targets, which lives until the action returns.
   template <typename Options>
   [[nodiscard]] Options& make_options() {

@@ -248,6 +248,10 @@ bool TomlValue::is_present() const { return node_->value != nullptr; }
 
 bool TomlValue::is_array() const { return is_present() && node_->value->is_array(); }
 
+bool TomlValue::is_boolean() const { return is_present() && node_->value->is_boolean(); }
+
+bool TomlValue::is_string() const { return is_present() && node_->value->is_string(); }
+
 bool TomlValue::is_table() const { return is_present() && node_->value->is_table(); }
 
 std::string TomlValue::get_string(std::string_view default_value) const {

@@ -37,6 +37,8 @@ class TomlValue {
   [[nodiscard]] TomlValue require_key(std::string_view key, Normalizer normalize = nullptr) const;
 
   [[nodiscard]] bool is_present() const;
+  [[nodiscard]] bool is_boolean() const;
+  [[nodiscard]] bool is_string() const;
   [[nodiscard]] bool is_array() const;
   [[nodiscard]] bool is_table() const;
 

@@ -19,6 +19,7 @@
 #include "daemon/config_files.h"
 #include "daemon/healthy_state_config.h"
 #include "host/identity/vote_assignment.h"
+#include "host/route_floors_toml.h"
 #include "ntp/key_file.h"
 #include "platform/nic_clock.h"
 #include "platform/udp/udp_socket.h"
@@ -207,7 +208,7 @@ class ConfigReader {
         read_optional_duration(root.find_key("max_forward_jump"), 10ms, 24h);
     config_.guards.requires_durable_ceiling = root.find_key("durable_ceiling").get_boolean(false);
     read_path(find_path_key(root, "vmclock"), config_.guards.vmclock_path);
-    config_.use_route_floors = root.find_key("route_floors").get_boolean(false);
+    config_.route_floors = read_route_floors(root);
     config_.is_relay = root.find_key("relay").get_boolean(false);
     config_.tolerance = root.find_key("tolerance").get_duration(1us, 1ms, config_.tolerance);
     config_.log_level =

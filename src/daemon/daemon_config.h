@@ -13,6 +13,7 @@
 #include "daemon/guard_config.h"
 #include "daemon/nic_settings.h"
 #include "estimator/estimator.h"
+#include "estimator/route_floors.h"
 #include "estimator/server_error.h"
 #include "host/identity/server_identity.h"
 #include "ntp/client_association.h"
@@ -75,8 +76,7 @@ struct DaemonConfig {
   NicSettings nics;
   GuardConfig guards;
   OscillatorEnvelope envelope;
-  /// See EstimatorSettings::use_route_floors.
-  bool use_route_floors = false;
+  RouteFloors route_floors;
   /// See HostSettings::is_relay.
   bool is_relay = false;
   /// The bound that the host must keep. Only the alerts use it.

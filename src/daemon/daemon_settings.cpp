@@ -9,7 +9,7 @@ HostSettings Daemon::make_host_settings() const {
   HostSettings settings{
       .counter_identity = identify_counter(page_.description, context_.machine_id),
       .envelope = config_.envelope,
-      .use_route_floors = config_.use_route_floors,
+      .route_floors = config_.route_floors,
       .is_relay = config_.is_relay,
       .poll_interval = config_.poll_interval,
       .min_poll_interval = config_.min_poll_interval,

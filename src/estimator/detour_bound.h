@@ -10,7 +10,7 @@ namespace curlew {
 
 /// A bound that rests on an assumption about the paths, and so can stay narrow behind a detour or a
 /// standing queue. It only reads the proved bound and the estimate. An estimator has one only with
-/// EstimatorSettings::use_route_floors.
+/// EstimatorSettings::route_floors.
 class DetourBound : public point::ClockListener {
  public:
   virtual void add_exchange(const Exchange& exchange) = 0;

@@ -13,6 +13,7 @@
 #include "estimator/diagnostics.h"
 #include "estimator/estimate.h"
 #include "estimator/exchange.h"
+#include "estimator/route_floors.h"
 #include "estimator/server_error.h"
 #include "estimator/state_indexes.h"
 
@@ -38,11 +39,7 @@ struct EstimatorSettings {
   /// Number of configured servers, from 1 to kMaxServerCount.
   std::size_t server_count = 0;
   OscillatorEnvelope envelope;
-  /// Whether the bound may carry a proved end on the local clock, which keeps the answers through a
-  /// long detour or a standing queue. It is off because a carried end is wrong if the two
-  /// directions' delays ramp in opposite ways, which no host can detect. Turn it on only for a
-  /// network that rules this out; see journal/bug-default-bound-is-not-proved.md.
-  bool use_route_floors = false;
+  RouteFloors route_floors;
   /// At most get_tolerated_liar_count(server_count). The default follows from the votes.
   std::optional<std::size_t> tolerated_liars;
   /// For each server, the index of its vote, numbered from 0 without gaps. Servers with one vote

@@ -14,8 +14,9 @@ namespace {
 /// Returns null unless `settings` ask for such a bound.
 std::unique_ptr<DetourBound> make_detour_bound(const EstimatorSettings& settings,
                                                const point::ClockView& clock) {
-  return settings.use_route_floors ? std::make_unique<point::carried::CarriedBound>(settings, clock)
-                                   : nullptr;
+  return settings.route_floors.is_enabled()
+             ? std::make_unique<point::carried::CarriedBound>(settings, clock)
+             : nullptr;
 }
 
 /// Joins the layers. The proved bound never reads the estimate, which is clamped into it. A
@@ -74,10 +75,11 @@ class FeedForwardEstimator final : public Estimator {
   }
 
   bool reconfigure(const EstimatorSettings& settings, const StateIndexes& state_indexes) override {
+    const bool has_same_mode = settings.route_floors.mode == settings_.route_floors.mode;
     settings_ = settings;
     bound_estimator_.reconfigure(settings, state_indexes);
     point_estimator_.reconfigure(settings, state_indexes);
-    if (detour_bound_ && settings.use_route_floors) {
+    if (detour_bound_ && has_same_mode) {
       detour_bound_->reconfigure(settings, state_indexes, point_estimator_.get_clock_view());
     } else {
       set_detour_bound(make_detour_bound(settings, point_estimator_.get_clock_view()));

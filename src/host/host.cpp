@@ -130,7 +130,7 @@ Host::Host(const HostSettings& settings, const LoadedCalibrations& calibrations,
     // The calibration has the settings of its own bound, but not those of the page.
     state_->timekeeper.start_withdrawal();
   }
-  if (!settings.use_route_floors) {
+  if (!settings.route_floors.is_enabled()) {
     state_->timekeeper.withdraw_carried_answers();
   }
   if (read_distrust_record(settings).is_contradicted ||

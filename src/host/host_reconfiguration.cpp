@@ -106,7 +106,7 @@ void Host::reconfigure(const HostSettings& settings, CounterTicks now) {
   const bool is_estimator_changed =
       previous.needs_reconfiguration(state.identities, state_indexes) ||
       settings.envelope != previous_settings.envelope ||
-      settings.use_route_floors != previous_settings.use_route_floors;
+      settings.route_floors != previous_settings.route_floors;
   state.timekeeper.set_relay(settings.is_relay);
   if (is_estimator_changed) {
     state.timekeeper.reconfigure(settings, state.identities.get_votes(), state_indexes);
@@ -120,7 +120,8 @@ void Host::reconfigure(const HostSettings& settings, CounterTicks now) {
   }
   state.next_review = counter_time + State::kFirstReviewDelay;
   state.check_assumptions(previous, state_indexes);
-  if (!settings.use_route_floors) {
+  if (!settings.route_floors.is_enabled() ||
+      settings.route_floors != previous_settings.route_floors) {
     state.timekeeper.withdraw_carried_answers();
   }
   state.poll_scheduler = {settings.servers.size(), settings.poll_interval, settings.seed,

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "estimator/estimator.h"
+#include "estimator/route_floors.h"
 #include "estimator/server_error.h"
 #include "host/counter_identity.h"
 #include "host/freeze_detection.h"
@@ -52,8 +53,7 @@ struct HostSettings {
   std::vector<ServerSettings> servers;
   CounterIdentity counter_identity;
   OscillatorEnvelope envelope;
-  /// See EstimatorSettings::use_route_floors.
-  bool use_route_floors = false;
+  RouteFloors route_floors;
   /// Accepts only original sources, and publishes segments that `curlew-server --relay` serves.
   bool is_relay = false;
   /// Mean time between two requests to one server.

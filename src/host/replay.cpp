@@ -34,8 +34,8 @@ class DuplicateFilter {
 /// A timekeeper on a private page, whose 1 GHz counter starts at zero.
 class ReplayHost {
  public:
-  ReplayHost(VoteTable votes, bool use_route_floors) : votes_(std::move(votes)) {
-    settings_.use_route_floors = use_route_floors;
+  ReplayHost(VoteTable votes, const RouteFloors& route_floors) : votes_(std::move(votes)) {
+    settings_.route_floors = route_floors;
     settings_.servers.resize(votes_.vote_indexes.size());
     settings_.counter_identity.boot_id = "replay";
     start_timekeeper({});
@@ -136,7 +136,7 @@ void replay_trace(const Trace& trace, const ReplayOptions& options,
   VoteTable votes{trace.vote_indexes.empty() ? std::vector<std::size_t>{0} : trace.vote_indexes};
   votes.liar_count =
       options.tolerated_liars.value_or(get_tolerated_liar_count(votes.get_vote_count()));
-  ReplayHost host(std::move(votes), options.use_route_floors);
+  ReplayHost host(std::move(votes), options.route_floors);
   const auto to_host_counter = [&trace](CounterTime counter) {
     return CounterTime{counter - trace.min_counter + kStartLead};
   };

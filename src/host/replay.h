@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "curlew/reading.h"
+#include "estimator/route_floors.h"
 #include "host/host_status.h"
 #include "host/trace.h"
 
@@ -13,7 +14,7 @@ namespace curlew {
 struct ReplayOptions {
   /// At most get_tolerated_liar_count() of the trace's vote count.
   std::optional<std::size_t> tolerated_liars;
-  bool use_route_floors = false;
+  RouteFloors route_floors;
   bool has_diagnostics = false;
 };
 

@@ -16,7 +16,7 @@ constexpr Duration kReplacementTimeout = std::chrono::milliseconds{200};
 EstimatorSettings Timekeeper::make_estimator_settings(const HostSettings& settings) const {
   EstimatorSettings estimator_settings{.server_count = settings.servers.size(),
                                        .envelope = settings.envelope,
-                                       .use_route_floors = settings.use_route_floors,
+                                       .route_floors = settings.route_floors,
                                        .tolerated_liars = votes_.liar_count,
                                        .vote_indexes = votes_.vote_indexes};
   estimator_settings.envelope.max_nominal_error.ppb += std::abs(publisher_.to_page_rate({}).ppb);

@@ -15,7 +15,7 @@ namespace {
 class RandomDeclarationsTest : public RecordedHistoryTest,
                                public testing::WithParamInterface<std::tuple<int, bool>> {
  public:
-  RandomDeclarationsTest() { settings.use_route_floors = std::get<1>(GetParam()); }
+  RandomDeclarationsTest() { settings.route_floors = make_route_floors(std::get<1>(GetParam())); }
 
   void handle_publication(const Segment& segment) override {
     RecordedHistoryTest::handle_publication(segment);

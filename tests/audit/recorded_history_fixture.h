@@ -137,7 +137,7 @@ class RecordedHistoryTest : public HostFixture {
 
 class CarriedHistoryTest : public RecordedHistoryTest {
  public:
-  CarriedHistoryTest() { settings.use_route_floors = true; }
+  CarriedHistoryTest() { settings.route_floors = kCarriedRouteFloors; }
 };
 
 }  // namespace curlew

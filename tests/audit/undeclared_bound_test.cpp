@@ -69,7 +69,7 @@ TEST_F(UndeclaredBoundTest, StepOfTheServersContradictsItToo) {
 class RandomUndeclaredBoundTest : public UndeclaredBoundTest,
                                   public testing::WithParamInterface<int> {
  public:
-  RandomUndeclaredBoundTest() { settings.use_route_floors = GetParam() % 2 == 0; }
+  RandomUndeclaredBoundTest() { settings.route_floors = make_route_floors(GetParam() % 2 == 0); }
 };
 
 TEST_P(RandomUndeclaredBoundTest, MarginsHoldTrueTimeWhateverIsDeclared) {

@@ -14,8 +14,8 @@ namespace curlew {
 /// members. Every bound that excludes the true time or rate fails the running test.
 class BoundDriver : public ScriptedNetwork {
  public:
-  explicit BoundDriver(const EstimatorSettings& initial_settings = {.server_count = 6,
-                                                                    .use_route_floors = true});
+  explicit BoundDriver(const EstimatorSettings& initial_settings = {
+                           .server_count = 6, .route_floors = kCarriedRouteFloors});
 
   /// Polls at `poll_interval` and updates every second, after a call of `prepare_second`. Returns
   /// the number of updates after which a reader would get no answer.

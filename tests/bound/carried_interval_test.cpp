@@ -29,7 +29,7 @@ TEST_F(CarriedIntervalTest, DetourOnAllPathsKeepsAFlaggedAnswer) {
 
 TEST_F(CarriedIntervalTest, SettingTurnsItOff) {
   start_detour();
-  settings.use_route_floors = false;
+  settings.route_floors = {};
   ASSERT_TRUE(restart_from(save_state()));
   EXPECT_EQ(run_for(60s), 60);
   EXPECT_FALSE(bound->route_compensated);
@@ -161,8 +161,9 @@ TEST(CarriedIntervalStartTest, SlopeLearnedInAFillingQueueCarriesNothing) {
 }
 
 TEST(CarriedIntervalGroupTest, LiarsInOneGroupAreOneVote) {
-  BoundDriver driver(
-      {.server_count = 7, .use_route_floors = true, .vote_indexes = {0, 0, 0, 1, 2, 3, 4}});
+  BoundDriver driver({.server_count = 7,
+                      .route_floors = kCarriedRouteFloors,
+                      .vote_indexes = {0, 0, 0, 1, 2, 3, 4}});
   driver.run_for(5min);
   driver.add_delay_to_all_paths(3ms, 0ms);
   driver.run_for(1min);

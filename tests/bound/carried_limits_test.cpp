@@ -69,7 +69,7 @@ class CarriedLimitsTest : public testing::Test, public ScriptedNetwork {
     ASSERT_FALSE(reader.has_failed());
   }
 
-  EstimatorSettings settings{.server_count = 6, .use_route_floors = true};
+  EstimatorSettings settings{.server_count = 6, .route_floors = kCarriedRouteFloors};
   BoundEstimator bound_estimator{settings};
   std::optional<point::PointEstimator> point_estimator;
   std::optional<point::carried::CarriedBound> carried;

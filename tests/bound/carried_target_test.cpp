@@ -41,7 +41,7 @@ class CarriedTargetTest : public testing::Test, public BoundDriver {
 TEST(FewLiarsTest, TwoWrongPathsAreOutvotedAtEveryLiarCount) {
   for (const std::size_t liar_count : {0, 1, 2}) {
     BoundDriver driver(
-        {.server_count = 6, .use_route_floors = true, .tolerated_liars = liar_count});
+        {.server_count = 6, .route_floors = kCarriedRouteFloors, .tolerated_liars = liar_count});
     driver.set_on_all_paths(&ScriptedPath::min_delays, {.forward = 145us, .reverse = 145us});
     driver.run_for(5min);
     driver.add_delay_to_all_paths(3ms, 0ms);

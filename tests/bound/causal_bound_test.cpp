@@ -7,7 +7,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr EstimatorSettings kCausalSettings{.server_count = 6, .use_route_floors = false};
+constexpr EstimatorSettings kCausalSettings{.server_count = 6, .route_floors = {}};
 
 TEST(CausalBoundTest, FirstRoundGivesBoundDespiteLiarsAtEveryServerCount) {
   for (std::size_t server_count = 1; server_count <= kMaxServerCount; ++server_count) {

@@ -9,7 +9,7 @@ using namespace std::chrono_literals;
 
 class DeclarationTest : public testing::Test, public BoundDriver {
  protected:
-  DeclarationTest() : BoundDriver({.server_count = 6, .use_route_floors = false}) {}
+  DeclarationTest() : BoundDriver({.server_count = 6, .route_floors = {}}) {}
 
   void SetUp() override {
     set_on_all_paths(&ScriptedPath::min_delays, {.forward = 140us, .reverse = 100us});

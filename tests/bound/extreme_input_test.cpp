@@ -55,7 +55,8 @@ TEST(ExtremeInputTest, BoundsStayOrderedAndStateStaysRestorable) {
   int bound_count = 0;
   for (std::uint64_t seed = 0; seed < 300; ++seed) {
     ExtremeExchangeSource source(seed);
-    const EstimatorSettings settings{.server_count = 1 + seed % 7, .use_route_floors = true};
+    const EstimatorSettings settings{.server_count = 1 + seed % 7,
+                                     .route_floors = kCarriedRouteFloors};
     BoundEstimator bound_estimator(settings);
     const auto estimator = make_feed_forward_estimator(settings);
     for (int step = 0; step < 3'000; ++step) {

@@ -19,7 +19,7 @@ struct EstimateExtremes {
 /// The first `liar_count` servers are off by `lie`, from the start or after a ramp of 50 s.
 EstimateExtremes run_precise_liars(std::size_t liar_count, Duration lie, bool has_ramp,
                                    bool use_route_floors) {
-  BoundDriver network({.server_count = 6, .use_route_floors = use_route_floors});
+  BoundDriver network({.server_count = 6, .route_floors = make_route_floors(use_route_floors)});
   network.set_on_all_paths(&ScriptedPath::root_distance, 550us);
   EstimateExtremes extremes;
   for (int second = 0; second < 300; ++second) {

@@ -48,7 +48,7 @@ TEST(SuccessiveLiarsTest, LiarsInsideTheBoundAndOneChangedRouteDoNotWidenIt) {
 
 TEST(SuccessiveLiarsTest, LargeLiesOfOneServerAtATimeAreNoContradiction) {
   for (const Duration detour : {0ms, 3ms}) {
-    BoundDriver network({.server_count = 6, .use_route_floors = detour > 0ms});
+    BoundDriver network({.server_count = 6, .route_floors = make_route_floors(detour > 0ms)});
     network.run_for(1min);
     network.add_delay_to_all_paths(detour, 0ms);
     for (const std::size_t index : {0, 2, 4}) {
@@ -77,7 +77,7 @@ int run_three_large_lies(BoundDriver& network) {
 TEST(SuccessiveLiarsTest, RestartOrPauseAfterThreeOutvotedLiesIsNoContradiction) {
   for (const Duration detour : {0ms, 3ms}) {
     for (const bool has_restart : {false, true}) {
-      BoundDriver network({.server_count = 6, .use_route_floors = detour > 0ms});
+      BoundDriver network({.server_count = 6, .route_floors = make_route_floors(detour > 0ms)});
       network.run_for(1min);
       network.add_delay_to_all_paths(detour, 0ms);
       network.run_for(20s);

@@ -37,7 +37,7 @@ TEST_F(DaemonConfigTest, ReadsSettingsAndResolvesPathsAgainstTheFile) {
   EXPECT_EQ(config.state_directory, directory.get_path() / "state");
   EXPECT_EQ(config.runtime_directory, "/run/other");
   EXPECT_EQ(config.poll_interval, 2s);
-  EXPECT_TRUE(config.use_route_floors);
+  EXPECT_EQ(config.route_floors, kCarriedRouteFloors);
   EXPECT_EQ(config.counter_kind, CounterKind::kMonotonicRaw);
   EXPECT_EQ(config.envelope.rate_change_limit_ppb_per_s, 500);
   EXPECT_EQ(config.envelope.max_nominal_error, OscillatorEnvelope{}.max_nominal_error);
@@ -52,7 +52,8 @@ TEST_F(DaemonConfigTest, ReadsSettingsAndResolvesPathsAgainstTheFile) {
 }
 
 TEST_F(DaemonConfigTest, PermitsOnlyProvedAnswersByDefault) {
-  EXPECT_FALSE(load_text(R"(server = [{address = "localhost"}])").value().use_route_floors);
+  EXPECT_FALSE(
+      load_text(R"(server = [{address = "localhost"}])").value().route_floors.is_enabled());
 }
 
 TEST_F(DaemonConfigTest, RefusesAFeedThatTheRefclockLineDoesNotMark) {

@@ -23,7 +23,7 @@ class ClonedCalibrationTest : public HostFixture, public testing::WithParamInter
 };
 
 TEST_P(ClonedCalibrationTest, CarriedAnswersHoldTheTrueTimeAndRate) {
-  settings.use_route_floors = true;
+  settings.route_floors = kCarriedRouteFloors;
   set_one_way_delay(600us);
   start_host();
   run_for(35min);

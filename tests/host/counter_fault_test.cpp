@@ -138,7 +138,7 @@ TEST_F(CounterFaultTest, RateStepBeyondTheEnvelopeGivesWrongAnswersOnlyForSecond
 }
 
 TEST_F(CounterFaultTest, FreezeInATwoWayDetourEndsTheCarriedAnswers) {
-  settings.use_route_floors = true;
+  settings.route_floors = kCarriedRouteFloors;
   const Duration wrong_duration = measure_wrong_duration([&] {
     set_one_way_delay(3100us);
     run_for(75s);
@@ -150,7 +150,7 @@ TEST_F(CounterFaultTest, FreezeInATwoWayDetourEndsTheCarriedAnswers) {
 
 /// A documented limit: the detours of the two directions may have changed by opposite steps.
 TEST_F(CounterFaultTest, UnreportedFreezeInATwoWayDetourStaysWrongUntilAfterTheDetour) {
-  settings.use_route_floors = true;
+  settings.route_floors = kCarriedRouteFloors;
   const Duration wrong_duration = measure_wrong_duration([&] {
     set_one_way_delay(3100us);
     run_for(75s);

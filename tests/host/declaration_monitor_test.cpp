@@ -79,7 +79,7 @@ TEST_F(DeclaredRouteTest, DeclarationsStayIgnoredWithoutANearServerAndAcrossAReb
 }
 
 TEST_F(DeclaredRouteTest, TwoChangedPathsDoNotUseUpTheToleranceForLiars) {
-  settings.use_route_floors = true;
+  settings.route_floors = kCarriedRouteFloors;
   synchronize_host();
   set_delays(4, 100us, 700us);
   run_for(5min);

@@ -13,7 +13,7 @@ namespace {
 class FastPollingTest : public HostFixture {
  protected:
   void SetUp() override {
-    settings.use_route_floors = true;
+    settings.route_floors = kCarriedRouteFloors;
     for (ServerSettings& server : settings.servers) {
       server.min_delays = {95us, 95us};
     }

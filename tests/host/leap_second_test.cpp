@@ -37,7 +37,7 @@ TEST_F(LeapSecondTest, InsertedSecondIsUnsynchronizedForThatSecondOnly) {
 }
 
 TEST_F(LeapSecondTest, CrashJustAfterAnInsertedSecondKeepsACarriedBound) {
-  settings.use_route_floors = true;
+  settings.route_floors = kCarriedRouteFloors;
   start_before_midnight(1);
   for (TestServer& server : servers) {
     server.forward_delay += 3ms;

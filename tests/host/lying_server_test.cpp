@@ -48,7 +48,7 @@ TEST_P(LyingServerSaveTest, EverySaveLoads) {
   if (liar_count > get_tolerated_liar_count(servers.size())) {
     expected_error.reset();
   }
-  settings.use_route_floors = random() % 2 == 0;
+  settings.route_floors = make_route_floors(random() % 2 == 0);
   if (random() % 2 == 0) {
     declare_max_error(0, 5us);
   }
@@ -146,7 +146,7 @@ class ToleratedLiarTest : public LyingServerSaveTest {
 TEST_P(ToleratedLiarTest, CausesNoContradictionAndCostsNoAnswer) {
   constexpr std::array<Duration, 5> kPollIntervals{250ms, 1s, 4s, 8s, 16s};
   settings.poll_interval = kPollIntervals[GetParam() % kPollIntervals.size()];
-  settings.use_route_floors = GetParam() % 2 == 0;
+  settings.route_floors = make_route_floors(GetParam() % 2 == 0);
   settings.seed = random();
   servers.resize(random() % 2 == 0 ? 6 : 3 + random() % 3);
   settings.servers.resize(servers.size());

@@ -71,7 +71,7 @@ TEST_F(RecordedTimeTest, IntervalInAnOutageIsRenewedFromTheEstimator) {
 }
 
 TEST_F(RecordedTimeTest, CarriedAnswersEndInTheProvedInterval) {
-  settings.use_route_floors = true;
+  settings.route_floors = kCarriedRouteFloors;
   restart_host();
   run_for(10min);
   start_detour();

@@ -16,7 +16,7 @@ class RandomWorld : public HostFixture {
  public:
   explicit RandomWorld(std::uint64_t seed) : random_engine_(seed) {
     settings.seed = seed;
-    settings.use_route_floors = draw_index(2) == 0;
+    settings.route_floors = make_route_floors(draw_index(2) == 0);
     const bool is_declared = draw_index(2) == 0;
     for (std::size_t index = 0; index < servers.size(); ++index) {
       TestServer& server = servers[index];
@@ -105,7 +105,7 @@ TEST(ReloadInvariantTest, UnchangedReloadChangesNoAnswer) {
 TEST(ReloadInvariantTest, ChangesOfOneServerResetNoOther) {
   for (std::uint64_t seed = 0; seed < kInvariantSeedCount; ++seed) {
     RandomWorld world(seed);
-    world.settings.use_route_floors = true;
+    world.settings.route_floors = kCarriedRouteFloors;
     const std::size_t index = world.draw_index(world.servers.size());
     ServerSettings& server = world.settings.servers[index];
     const auto make_lookup = [](int machine) {
@@ -204,7 +204,7 @@ TEST(ReloadInvariantTest, ReplacementOfAnHonestServerKeepsTheAnswersInAnyDetour)
       world.reload_or_restart();
       world.run_for(world.draw_duration(1ms, 3s));
     }
-    world.run_for(world.settings.use_route_floors ? 4min : 0min);
+    world.run_for(world.settings.route_floors.is_enabled() ? 4min : 0min);
     ASSERT_EQ(world.unanswered_probe_count, 0) << "seed " << seed;
   }
 }

@@ -81,7 +81,7 @@ TEST_P(CopyBesideLiarsTest, OneCopiedPathMakesNoAnswerWrong) {
 }
 
 TEST_F(RequestCopyTest, CarriedAnswersOutlastCopiesInADetour) {
-  settings.use_route_floors = true;
+  settings.route_floors = kCarriedRouteFloors;
   synchronize_host();
   run_for(20min);
   for (TestServer& server : servers) {
@@ -100,7 +100,7 @@ class DirectCopyTest : public RequestCopyTest, public testing::WithParamInterfac
   void start_detour() {
     // Faster polls would evict the request from the association before its duplicate arrives.
     settings.min_poll_interval = settings.poll_interval;
-    settings.use_route_floors = true;
+    settings.route_floors = kCarriedRouteFloors;
     synchronize_host();
     for (std::size_t index = 0; index < 4; ++index) {
       servers[index].forward_delay += 3ms;

@@ -51,7 +51,7 @@ TEST_F(RestoredStateTest, FrequentRestartsStillAcquireARate) {
 }
 
 TEST_F(RestoredStateTest, FrequentRestartsKeepTheAnswersThroughADetour) {
-  settings.use_route_floors = true;
+  settings.route_floors = kCarriedRouteFloors;
   synchronize_host();
   for (TestServer& server : servers) {
     server.forward_delay += 3ms;

@@ -12,7 +12,7 @@ namespace {
 /// The parameter selects a restart instead of a reload.
 class ServerCorrectionTest : public HostFixture, public testing::WithParamInterface<bool> {
  protected:
-  ServerCorrectionTest() { settings.use_route_floors = true; }
+  ServerCorrectionTest() { settings.route_floors = kCarriedRouteFloors; }
 
   void apply_settings() {
     if (GetParam()) {
@@ -239,7 +239,7 @@ TEST_P(ServerCorrectionTest, RemovalOfAnHonestServerInAShortDetourKeepsTheAnswer
         disk.restore_image({});
         // One server less than five lowers the liar count, which discards the stored limits.
         settings.servers.assign(all_servers.begin(), all_servers.end() - (delay == 20s ? 1 : 0));
-        settings.use_route_floors = use_route_floors;
+        settings.route_floors = make_route_floors(use_route_floors);
         set_one_way_delay(100us);
         synchronize_host();
         for (TestServer& server : servers) {
@@ -259,7 +259,7 @@ TEST_P(ServerCorrectionTest, RemovalOfAnHonestServerInAShortDetourKeepsTheAnswer
 
 /// Only three near servers prove a narrow bound, and one of them is replaced.
 TEST_P(ServerCorrectionTest, BoundWidensOnceToWhatTheRemainingServersProve) {
-  settings.use_route_floors = false;
+  settings.route_floors = {};
   for (std::size_t index = 0; index < servers.size(); ++index) {
     servers[index].forward_delay = servers[index].reverse_delay = index < 3 ? 20us : 220us;
   }
@@ -315,7 +315,7 @@ TEST_P(ServerCorrectionTest, CarriedAnswersEndWithRouteFloors) {
   start_detour();
   run_for(5min);
   ASSERT_TRUE(read_clock().route_compensated);
-  settings.use_route_floors = false;
+  settings.route_floors = {};
   apply_settings();
   run_for(1500ms);
   EXPECT_FALSE(read_clock().has_time());
@@ -336,7 +336,7 @@ TEST_P(ServerCorrectionTest, ReplacementOfAllServersInADetour) {
 }
 
 TEST_F(HostFixture, FailoverToAnotherAddressKeepsTheRouteThroughADetour) {
-  settings.use_route_floors = true;
+  settings.route_floors = kCarriedRouteFloors;
   for (std::size_t index = 0; index < servers.size(); ++index) {
     ServerSettings& server = settings.servers[index];
     server.address = server.name + ".invalid:123";

@@ -176,7 +176,7 @@ TEST_P(FailedAQueryTest, KeepsTheAnswersInADetour) {
   const std::size_t name_count = GetParam();
   list_machines(std::string("012345", name_count) + "012345");
   settings.tolerated_liars = 2;
-  settings.use_route_floors = true;
+  settings.route_floors = kCarriedRouteFloors;
   std::vector<LookupResult> full_lookups(settings.servers.size());
   std::vector<LookupResult> partial_lookups(settings.servers.size());
   for (std::size_t index = 0; index < name_count; ++index) {

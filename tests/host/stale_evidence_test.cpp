@@ -95,7 +95,7 @@ TEST_F(StaleEvidenceTest, OldConflictsDoNotAddToThatOfOneLiar) {
 }
 
 TEST_F(StaleEvidenceTest, OldDisproofsDoNotAddToThatOfOneLiar) {
-  settings.use_route_floors = true;
+  settings.route_floors = kCarriedRouteFloors;
   settings.servers[0].min_delays = {100us, 100us};
   settings.servers[4].min_delays = settings.servers[5].min_delays = {600us, 600us};
   synchronize_host();

@@ -54,7 +54,7 @@ TEST_P(TimingLoopTest, BoundIncludesTheErrorThatAFedServerOmits) {
 
 // read_clock() checks that each answer's bound holds true time.
 TEST_P(TimingLoopTest, OnlyACarriedBoundOutlastsTheErrorOfFedServers) {
-  settings.use_route_floors = true;
+  settings.route_floors = kCarriedRouteFloors;
   synchronize_host();
   set_source(GetParam(), 900us);
   run_for(2min);
@@ -67,7 +67,7 @@ TEST_P(TimingLoopTest, OnlyACarriedBoundOutlastsTheErrorOfFedServers) {
 }
 
 TEST_F(TimingLoopTest, BoundHoldsWhileFedServersCreep) {
-  settings.use_route_floors = true;
+  settings.route_floors = kCarriedRouteFloors;
   synchronize_host();
   for (Duration error{}; error <= 900us; error += 1us) {
     set_source({2, kOwnAddress}, error);

@@ -215,7 +215,7 @@ TEST(RealisticNetworkTest, AnswersOutlastCorrelatedQueuesUnderFastPolls) {
   sim::Scenario scenario = sim::load_scenario(CURLEW_SOURCE_DIRECTORY
                                               "/scenarios/realistic/tuned-site-reroute-step.toml")
                                .value();
-  scenario.use_route_floors = true;
+  scenario.route_floors = kCarriedRouteFloors;
   const Score score = score_simulation(sim::scale_scenario(scenario, 18));
   EXPECT_EQ(score.worst_host_coverage, 1);
   EXPECT_GT(score.fleet.availability, 0.92);

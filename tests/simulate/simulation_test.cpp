@@ -101,7 +101,7 @@ TEST(SimulationTest, SlowerPollsNarrowTheBoundInLockstepWithRealAndBackgroundHos
                                              "duration = '6m'\nwarmup = '4m'"),
                           200),
       0.94);
-  fleet.use_route_floors = true;
+  fleet.route_floors = kCarriedRouteFloors;
   for (sim::Server& server : fleet.servers) {
     server.service_time = 25us;
   }
@@ -120,7 +120,7 @@ TEST(SimulationTest, FasterPollsDoNotOverloadFastServersWithManyClients) {
           "{at = '4m', kind = 'congestion', utilization = 0.95, queue_mean = '500us'}",
           "duration = '20m'\nwarmup = '1m'"),
       0.94);
-  fleet.use_route_floors = true;
+  fleet.route_floors = kCarriedRouteFloors;
   for (const std::int64_t host_count : {4'000, 16'000, 40'000}) {
     fleet.sites[0].background_host_count = host_count;
     for (sim::Server& server : fleet.servers) {
@@ -188,7 +188,7 @@ TEST(SimulationTest, PlannedPollsDoNotKeepOverloadingAServerAfterTheHostsBackOff
           "{at = '120s', duration = '5s', kind = 'restart', mode = 'crash'}",
           "duration = '5m'\nwarmup = '130s'"),
       100);
-  fleet.use_route_floors = true;
+  fleet.route_floors = kCarriedRouteFloors;
   for (sim::Server& server : fleet.servers) {
     server.service_time = 2200us;
   }

@@ -111,7 +111,7 @@ class SwarmSettingTest : public testing::TestWithParam<bool> {
  protected:
   static sim::Scenario load_with_setting(const std::filesystem::path& path) {
     sim::Scenario scenario = sim::load_scenario(path).value();
-    scenario.use_route_floors = GetParam();
+    scenario.route_floors = make_route_floors(GetParam());
     return scenario;
   }
 };
@@ -122,7 +122,7 @@ INSTANTIATE_TEST_SUITE_P(RouteFloors, SwarmSettingTest, testing::Bool(),
 TEST_P(SwarmSettingTest, ShortSwarmBreaksNoPromise) {
   const TemporaryDirectory directory;
   const SwarmReport report = run_swarm({.scenario_count = 60,
-                                        .use_route_floors = GetParam(),
+                                        .route_floors = make_route_floors(GetParam()),
                                         .max_shrink_count = 0,
                                         .output_directory = directory.get_path()})
                                  .value();

@@ -34,7 +34,7 @@ def compute_answered_share(poll_interval_s: int, faults: list[Fault]) -> float:
     ]
     scenario = decode_scenario(json.dumps(fields).encode())
     trace = build_trace(scenario)
-    command = ReplayCommand(BUILD_DIRECTORY / "bin/curlewctl", True)
+    command = ReplayCommand(BUILD_DIRECTORY / "bin/curlewctl", "true")
     query_counts = check_answers(trace, run_replay(command, scenario, trace)).query_counts
     return query_counts["answered"] / query_counts["all"]
 

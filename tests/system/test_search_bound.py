@@ -82,7 +82,7 @@ def test_crash_at_detour_start_keeps_the_answers() -> None:
     path = SOURCE_DIRECTORY / "scenarios/regressions/search/crash-at-detour-start.json"
     scenario = decode_scenario(path.read_bytes())
     trace = build_trace(scenario)
-    command = ReplayCommand(BUILD_DIRECTORY / "bin/curlewctl", True)
+    command = ReplayCommand(BUILD_DIRECTORY / "bin/curlewctl", "true")
     query_counts = check_answers(trace, run_replay(command, scenario, trace)).query_counts
     # Only the first seconds of the trace have no answers.
     assert query_counts["answered"] > 0.98 * query_counts["all"]
@@ -97,7 +97,7 @@ def test_lie_of_too_many_servers_moves_a_carried_end_only_until_the_detour_ends(
     scenario = load_limit_scenario(scenario_name)
     detour_end_s = max(fault.end_s for fault in scenario.faults)
     for has_route_floors, recovery_s in (False, scenario.fault_model_start_s), (True, detour_end_s):
-        command = ReplayCommand(BUILD_DIRECTORY / "bin/curlewctl", has_route_floors)
+        command = ReplayCommand(BUILD_DIRECTORY / "bin/curlewctl", str(has_route_floors).lower())
         times_s, misses_ns = measure_misses(command, scenario)
         assert misses_ns[times_s > scenario.fault_model_start_s].any() == has_route_floors
         assert not misses_ns[times_s > recovery_s + 2].any()
@@ -117,9 +117,9 @@ def test_lie_of_too_many_servers_moves_a_carried_end_only_until_the_detour_ends(
 def test_step_during_hidden_drift_moves_a_carried_end_by_25_us_for_5_s(scenario_name: str) -> None:
     scenario = load_limit_scenario(scenario_name)
     curlewctl = BUILD_DIRECTORY / "bin/curlewctl"
-    assert not measure_misses(ReplayCommand(curlewctl, False), scenario)[1].any()
+    assert not measure_misses(ReplayCommand(curlewctl, "false"), scenario)[1].any()
 
-    times_s, misses_ns = measure_misses(ReplayCommand(curlewctl, True), scenario)
+    times_s, misses_ns = measure_misses(ReplayCommand(curlewctl, "true"), scenario)
     assert 0 < misses_ns.max() <= 25_000
     wrong_times_s = times_s[misses_ns > 0]
     assert wrong_times_s[-1] - wrong_times_s[0] <= 5

@@ -5,6 +5,7 @@
 #include "bench/sim/scenario_file.h"
 #include "bench/sim/scenario_schema.h"
 #include "common/duration_text.h"
+#include "daemon/route_floors_options.h"
 
 namespace curlew {
 
@@ -16,7 +17,7 @@ void add_scenario_options(Command& command, ScenarioOptions& options) {
                      "Scale the time after the warmup, with its events, to this length");
   command.add_option("--seed", options.seed, "Use this seed instead of the scenario's");
   add_declare_option(command, options.declared_share);
-  add_route_floors_option(command, options.use_route_floors);
+  add_route_floors_options(command, options.route_floors);
 }
 
 void add_declare_option(Command& command, std::optional<double>& declared_share) {
@@ -26,10 +27,6 @@ void add_declare_option(Command& command, std::optional<double>& declared_share)
                   "fine root distance")
       .set_range(0, 1)
       .set_value_name("SHARE");
-}
-
-void add_route_floors_option(Command& command, bool& use_route_floors) {
-  command.add_flag("--route-floors", use_route_floors, "Set route_floors = true on every host");
 }
 
 void add_result_options(Command& command, ResultOptions& options) {
@@ -64,7 +61,9 @@ Result<sim::Scenario> load_selected_scenario(const ScenarioOptions& options) {
     }
     scenario = sim::scale_duration(scenario, *duration);
   }
-  scenario.use_route_floors |= options.use_route_floors;
+  if (options.route_floors.is_enabled()) {
+    scenario.route_floors = options.route_floors;
+  }
   if (options.declared_share) {
     scenario = sim::declare_min_delays(scenario, *options.declared_share);
   }

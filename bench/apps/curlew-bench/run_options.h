@@ -8,6 +8,7 @@
 #include "bench/sim/scenario.h"
 #include "bench/store/run_recorder.h"
 #include "cli/command.h"
+#include "estimator/route_floors.h"
 
 namespace curlew {
 
@@ -17,7 +18,7 @@ struct ScenarioOptions {
   std::optional<std::int64_t> seed;
   std::optional<double> declared_share;
   std::optional<Duration> scored_duration;
-  bool use_route_floors = false;
+  RouteFloors route_floors;
 };
 
 struct ResultOptions {
@@ -30,9 +31,6 @@ void add_scenario_options(Command& command, ScenarioOptions& options);
 
 /// Adds --declare.
 void add_declare_option(Command& command, std::optional<double>& declared_share);
-
-/// Adds --route-floors.
-void add_route_floors_option(Command& command, bool& use_route_floors);
 
 /// Adds --results, --outbox-dir and --json.
 void add_result_options(Command& command, ResultOptions& options);

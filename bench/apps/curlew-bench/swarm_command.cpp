@@ -5,6 +5,7 @@
 #include "bench/console/progress_display.h"
 #include "bench/swarm/swarm.h"
 #include "common/json.h"
+#include "daemon/route_floors_options.h"
 
 namespace curlew {
 namespace {
@@ -88,7 +89,7 @@ void add_swarm_command(Command& program) {
   command.add_option("--output-dir", swarm.output_directory, "Directory for failing scenarios");
   command.add_option("--max-shrinks", swarm.max_shrink_count, "Number of failures to shrink");
   add_declare_option(command, swarm.declared_share);
-  add_route_floors_option(command, swarm.use_route_floors);
+  add_route_floors_options(command, swarm.route_floors);
   add_estimator_option(command, options.estimator_name);
   add_thread_option(command, swarm.thread_count);
   command.add_flag("--json", options.use_json, "Print the summary as JSON");

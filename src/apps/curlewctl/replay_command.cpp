@@ -2,6 +2,7 @@
 
 #include "apps/curlewctl/commands.h"
 #include "apps/curlewctl/reading_csv.h"
+#include "daemon/route_floors_options.h"
 #include "host/replay.h"
 
 namespace curlew {
@@ -53,8 +54,7 @@ void add_replay_command(Command& program) {
       .add_option("--tolerated-liars", options.replay.tolerated_liars,
                   "Number of servers that may lie (default and maximum: (servers - 1) / 2)")
       .set_value_name("COUNT");
-  command.add_flag("--route-floors", options.replay.use_route_floors,
-                   "Permit route_compensated answers, like route_floors = true");
+  add_route_floors_options(command, options.replay.route_floors);
   command.set_action([&options] { return run_replay(options); });
 }
 

@@ -59,7 +59,7 @@ PredictedPath summarize_source(std::span<const SourceDiagnostics> samples) {
 
 BoundPrediction predict_bound(std::vector<SurveyExchange> exchanges,
                               std::span<const MinDelays> min_delays, EstimatorSettings settings) {
-  settings.use_route_floors = false;
+  settings.route_floors = {};
   const std::unique_ptr<Estimator> estimator = make_feed_forward_estimator(settings);
   thin_exchanges(exchanges);
   const CounterTime start = exchanges.front().counter_receive;
