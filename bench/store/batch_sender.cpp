@@ -36,7 +36,7 @@ bool needs_user(const std::optional<Error>& error) {
 }  // namespace
 
 BatchSender::BatchSender(const StoreLocations& locations, Options options)
-    : options_(std::move(options)), run_stores_{locations.size(), join_names(locations)} {
+    : options_(std::move(options)), run_stores_(describe_stores(locations)) {
   for (const StoreLocation& location : locations) {
     members_.push_back({.location = location});
   }

@@ -163,6 +163,7 @@ class OutboxDelivery {
 
 Result<DeliveryReport> deliver_outboxes(const StoreLocations& sources,
                                         const StoreLocations& targets, Duration timeout) {
+  CURLEW_RETURN_IF_ERROR(StoreSet::check_new_files(targets));
   OutboxDelivery delivery(targets, timeout);
   for (const StoreLocation& source : sources) {
     CURLEW_RETURN_IF_ERROR(delivery.deliver_store(source));

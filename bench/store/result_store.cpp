@@ -1,7 +1,9 @@
 #include "bench/store/result_store.h"
 
+#include <algorithm>
 #include <array>
 #include <functional>
+#include <iterator>
 
 #include "bench/store/node_archive.h"
 #include "common/text.h"
@@ -57,7 +59,24 @@ std::vector<BatchReference> parse_references(const std::vector<SqlRow>& rows) {
   return references;
 }
 
+StoreLocation make_absolute(const StoreLocation& location) {
+  std::error_code error;
+  const std::filesystem::path path = std::filesystem::absolute(location.get_name(), error);
+  return location.is_remote() || error ? location : StoreLocation(path.lexically_normal());
+}
+
 }  // namespace
+
+RunStores describe_stores(const StoreLocations& locations) {
+  StoreLocations absolute_locations;
+  std::ranges::transform(locations, std::back_inserter(absolute_locations), make_absolute);
+  return {locations.size(), join_names(absolute_locations)};
+}
+
+bool has_store(const RunStores& stores, const StoreLocation& location) {
+  return (", " + stores.store_names + ", ")
+             .find(", " + make_absolute(location).get_name() + ", ") != std::string::npos;
+}
 
 ResultStore::ResultStore(const StoreLocation& location)
     : name_(location.get_name()),

@@ -36,6 +36,11 @@ struct RunStores {
   std::string store_names;
 };
 
+/// Names each SQLite file by its absolute path.
+[[nodiscard]] RunStores describe_stores(const StoreLocations& locations);
+
+[[nodiscard]] bool has_store(const RunStores& stores, const StoreLocation& location);
+
 /// The batches in a SQLite or PostgreSQL database, through one connection. Not thread-safe. Error
 /// messages start with the location's name. After an ErrorKind::kFailure, open the store again.
 class ResultStore {

@@ -26,10 +26,20 @@ bool is_absent_file(const StoreLocation& location) {
 }  // namespace
 
 StoreSet::StoreSet(const StoreLocations& locations, const Options& options)
-    : run_stores_{locations.size(), join_names(locations)}, stop_token_(options.stop_token) {
+    : run_stores_(describe_stores(locations)), stop_token_(options.stop_token) {
   for (const StoreLocation& location : locations) {
     members_.push_back({.location = location});
   }
+}
+
+Result<> StoreSet::check_new_files(const StoreLocations& locations) {
+  if (locations.size() == 1 || std::ranges::none_of(locations, is_absent_file)) {
+    return {};
+  }
+  const Options options{.waits_for_every_store = false};
+  StoreSet stores(locations, options);
+  stores.open_members(options);
+  return stores.check_empty_stores();
 }
 
 Result<StoreSet> StoreSet::open_stores(const StoreLocations& locations, const Options& options) {
@@ -39,6 +49,7 @@ Result<StoreSet> StoreSet::open_stores(const StoreLocations& locations, const Op
     return tl::unexpected(stores.join_read_errors());
   }
   CURLEW_RETURN_IF_ERROR(stores.check_aliases());
+  CURLEW_RETURN_IF_ERROR(stores.check_empty_stores());
   for (const Member& member : stores.members_) {
     for (const auto& [header_key, range] : member.starts) {
       stores.header_keys_.insert(header_key);
@@ -118,6 +129,33 @@ Result<> StoreSet::check_aliases() const {
     }
   }
   return {};
+}
+
+// An empty store stands for one that has lost its data only under that store's name. Otherwise a
+// mistyped name would replace a store that has batches.
+Result<> StoreSet::check_empty_stores() const {
+  StoreLocations new_stores;
+  RunStores recorded_stores;
+  for (const Member& member : members_) {
+    const auto has_recorded_member = [&](const Member& other) {
+      return has_store(other.recorded_stores, member.location);
+    };
+    if ((member.is_absent || (member.reader && member.reader->is_empty())) &&
+        std::ranges::none_of(members_, has_recorded_member)) {
+      new_stores.push_back(member.location);
+    }
+    if (member.recorded_stores.store_count > recorded_stores.store_count) {
+      recorded_stores = member.recorded_stores;
+    }
+  }
+  if (new_stores.empty() || members_.size() - new_stores.size() >= recorded_stores.store_count) {
+    return {};
+  }
+  return make_input_error(
+      "--results: {} is empty, and is none of the recorded stores: {}. Correct the name. To "
+      "replace "
+      "a lost store by it, first run `curlew-bench results deliver` from the other stores to it",
+      new_stores.front().get_name(), recorded_stores.store_names);
 }
 
 std::vector<std::string> StoreSet::list_run_ids() const {

@@ -28,9 +28,13 @@ class StoreSet {
     std::stop_token stop_token;
   };
 
-  /// Lists the runs of all stores concurrently. Fails if none is readable, or two are aliases.
+  /// Lists the runs of all stores concurrently. Fails if none is readable, if two are aliases, or
+  /// if an empty store under a new name would replace a store that a run has recorded.
   [[nodiscard]] static Result<StoreSet> open_stores(const StoreLocations& locations,
                                                     const Options& options);
+
+  /// Applies the last of these checks for a writer. It opens nothing if every SQLite file exists.
+  [[nodiscard]] static Result<> check_new_files(const StoreLocations& locations);
 
   [[nodiscard]] const std::string& get_name() const { return run_stores_.store_names; }
 
@@ -88,6 +92,7 @@ class StoreSet {
   StoreLocations list_stores_with_key(const BatchKey& key) const;
   void repair_run(const std::string& run_id);
   Result<> check_aliases() const;
+  Result<> check_empty_stores() const;
   static std::optional<Batch> read_intact_copy(Member& member, const BatchKey& key);
   static bool is_repairable(const Member& member);
   void commit_queued_batches(Member& member);

@@ -5,6 +5,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <functional>
 #include <random>
 
 #include "bench/store/batch_sender.h"
@@ -30,13 +31,18 @@ class StoreSetModelTest : public testing::TestWithParam<int> {
 
   std::size_t draw_index(std::size_t count) { return generator() % count; }
 
-  /// Each store in `down_indexes` is replaced by one that cannot be opened.
-  StoreLocations hide_stores(const std::set<std::size_t>& down_indexes) const {
-    StoreLocations visible_locations = locations;
+  /// No store in `down_indexes` can be opened while `action` runs.
+  void run_with_outage(const std::set<std::size_t>& down_indexes,
+                       const std::function<void()>& action) const {
     for (const std::size_t index : down_indexes) {
-      visible_locations[index] = StoreLocation(get_path(index).parent_path() / "down" / "a.db");
+      const std::filesystem::path store_directory = get_path(index).parent_path();
+      std::filesystem::rename(store_directory, store_directory.string() + ".down");
     }
-    return visible_locations;
+    action();
+    for (const std::size_t index : down_indexes) {
+      const std::filesystem::path store_directory = get_path(index).parent_path();
+      std::filesystem::rename(store_directory.string() + ".down", store_directory);
+    }
   }
 
   std::set<std::size_t> draw_down_indexes() {
@@ -49,8 +55,11 @@ class StoreSetModelTest : public testing::TestWithParam<int> {
 
   void record_batches() {
     const std::set<std::size_t> down_indexes = draw_down_indexes();
-    BatchSender sender(hide_stores(down_indexes),
-                       {.on_acknowledgement = [this](const Batch& batch) {
+    run_with_outage(down_indexes, [&] { send_batches(2 * down_indexes.size() < store_count); });
+  }
+
+  void send_batches(bool has_majority) {
+    BatchSender sender(locations, {.on_acknowledgement = [this](const Batch& batch) {
                          acknowledged_batches.push_back(batch);
                        }});
     BatchKey key{.run_id = std::to_string(generator()), .start_id = std::to_string(generator())};
@@ -60,7 +69,6 @@ class StoreSetModelTest : public testing::TestWithParam<int> {
       sender.enqueue_batch(batch);
     }
     const bool is_acknowledged = sender.start_sending(1min) && sender.wait_until_acknowledged(1min);
-    const bool has_majority = 2 * down_indexes.size() < store_count;
     EXPECT_EQ(is_acknowledged, has_majority);
     EXPECT_EQ(sender.get_acknowledged_count(), has_majority ? 3 : 0);
   }
@@ -131,7 +139,7 @@ TEST_P(StoreSetModelTest, NoAcknowledgedBatchIsLostOrHiddenWhileOneStoreLosesDat
           damage_store(faulty_index);
           break;
         case 2:
-          check_read(hide_stores(draw_down_indexes()), false);
+          run_with_outage(draw_down_indexes(), [this] { check_read(locations, false); });
           break;
         default:
           record_batches();

@@ -198,13 +198,30 @@ def test_backup_needs_every_store_and_restores_lost_ones(cluster: Cluster, tmp_p
     assert show_run(tmp_path, *cluster.options) == score
 
 
-def test_mistyped_path_counts_as_an_empty_store(tmp_path: Path) -> None:
-    """A stated limit: two such paths exceed the one store that may be behind."""
-    options = ("--results=a.db", "--results=b.db", "--results=c.db")
-    first_score = record_run(tmp_path, "first", *options)
-    second_score = record_run(tmp_path, "second", *options[:2], "--results=down/c.db")
-    mistyped_options = ("--results=x.db", "--results=y.db", options[2])
-    assert_read_may_lack_batches(tmp_path, "results", "show", *mistyped_options)
-    assert show_run(tmp_path, *mistyped_options) == first_score
-    assert show_run(tmp_path, "--results=z.db", *options[1:]) == second_score
+def test_empty_store_under_a_new_name_replaces_no_recorded_store(tmp_path: Path) -> None:
+    options = ("--results=a.db", "--results=b.db", "--results=disk/c.db")
+    (tmp_path / "disk").mkdir()
+    record_run(tmp_path, "first", *options)
+    (tmp_path / "disk").rename(tmp_path / "unmounted")
+    second_score = record_run(tmp_path, "second", *options)
+    (tmp_path / "unmounted").rename(tmp_path / "disk")
+    (tmp_path / "b.db").unlink()
+
+    mistyped_options = ("--results=x.db", *options[1:])
+    for arguments in (["show"], ["list"], ["repair"], ["deliver", "disk/c.db"]):
+        output = run_bench(tmp_path, "results", *arguments, *mistyped_options, exit_code=2)
+        assert "x.db is empty, and is none of the recorded stores" in output
+    with start_recording(tmp_path, "refused", *mistyped_options) as recording:
+        assert recording.process.wait(60) == 2
+    assert not list(tmp_path.glob("x.db*"))
+    # The same relative paths name other files in another working directory.
+    moved_options = (*options[:2], "--results=c.db")
+    assert "a.db is empty" in run_bench(
+        tmp_path / "disk", "results", "show", *moved_options, exit_code=2
+    )
     assert show_run(tmp_path, *options) == second_score
+
+    # A replacement is filled explicitly, and further stores need nothing.
+    run_bench(tmp_path, "results", "deliver", "a.db", "b.db", "--results=x.db", exit_code=2)
+    assert show_run(tmp_path, *mistyped_options, "--results=y.db") == second_score
+    assert read_sqlite_batches(tmp_path / "y.db") == read_sqlite_batches(tmp_path / "a.db")
