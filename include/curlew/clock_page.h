@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <cstddef>
 #include <cstdint>
 #include <string_view>
 
@@ -64,6 +65,26 @@ struct VmClockRecord {
   return *reinterpret_cast<const VmClockRecord*>(&page + 1);
 }
 
+/// The page has no answer while this boot has been suspended for longer than the writer knows.
+struct SuspendRecord {
+  std::int64_t suspended_ns = 0;       ///< CLOCK_BOOTTIME minus CLOCK_MONOTONIC.
+  std::uint64_t verified_counter = 0;  ///< That was still the total at this counter value.
+  /// The record is void from this segment on, because a writer of an earlier release ignores it.
+  std::uint64_t end_sequence = 0;
+};
+
+/// As get_vmclock_record(). The record is zero if the file ends before it.
+[[nodiscard]] inline const SuspendRecord& get_suspend_record(const ClockPage& page) noexcept {
+  return *reinterpret_cast<const SuspendRecord*>(&get_vmclock_record(page) + 1);
+}
+
+inline constexpr std::size_t kClockPageFileSize =
+    sizeof(ClockPage) + sizeof(VmClockRecord) + sizeof(SuspendRecord);
+
+/// A running writer replaces an answering segment within 1.5 s, which is sooner than this at up to
+/// 5.7 GHz. No writer may be watching for a suspend under an older segment.
+inline constexpr std::uint64_t kMaxInlineAgeTicks = std::uint64_t{1} << 33;
+
 /// Compares counter values modulo 2^64.
 [[nodiscard]] constexpr bool is_counter_before(std::uint64_t left, std::uint64_t right) noexcept {
   return static_cast<std::int64_t>(left - right) < 0;
@@ -77,8 +98,9 @@ struct NoMarker {
   const std::uint64_t* operator()() const noexcept { return nullptr; }
 };
 
-/// The common case of a read: the newest segment answers, no commit is in progress and the writer
-/// has not exited. Returns false otherwise. `counter.read_ticks()` must follow earlier loads, and
+/// The common case of a read: the newest segment is recent and answers, no commit is in progress
+/// and the writer has not exited. Returns false otherwise.
+/// `counter.read_ticks()` must follow earlier loads, and
 /// `counter.order_load()` must return its argument such that a load from it follows the counter
 /// read. `overlapped_work(ticks)` runs while the counter read is in flight, and adds no latency.
 /// `get_marker()` returns the mapped disruption marker of the page's VMClock, or nullptr.
@@ -109,8 +131,11 @@ template <typename Memory = SharedMemory, typename Counter, typename Work = NoWo
            Memory::load(*marker) == Memory::load(get_vmclock_record(page).disruption_marker) &&
            Memory::load(page.head) == head;
   };
-  return evaluate_stamp<Memory>(segment, ticks - Memory::load(segment.start_counter), stamp,
-                                is_page_unchanged);
+  const std::uint64_t age_ticks = ticks - Memory::load(segment.start_counter);
+  if (age_ticks >= kMaxInlineAgeTicks) [[unlikely]] {
+    return false;
+  }
+  return evaluate_stamp<Memory>(segment, age_ticks, stamp, is_page_unchanged);
 }
 
 }  // namespace curlew

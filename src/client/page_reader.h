@@ -13,6 +13,16 @@ inline constexpr std::chrono::milliseconds kDeletionCheckInterval{5};
 /// last answer from a deleted file, which orders answers that are each within 1 ms of true time.
 inline constexpr std::chrono::milliseconds kNewPageDelay = 2 * kDeletionCheckInterval;
 
+[[nodiscard]] inline bool has_writer_exited(const ClockPage& page) {
+  return (SharedMemory::load(page.writer_state) & kWriterExitedFlag) != 0;
+}
+
+/// Returns whether a writer keeps the SuspendRecord of `page`, the start of a mapped page file.
+[[nodiscard]] inline bool has_suspend_record(const ClockPage& page) {
+  return SharedMemory::load(page.head) / 2 <
+         SharedMemory::load(get_suspend_record(page).end_sequence);
+}
+
 /// Calls `visit` with a pointer to each member of Segment.
 template <typename Visit>
 void visit_segment_fields(const Visit& visit) {

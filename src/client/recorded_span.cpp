@@ -1,5 +1,7 @@
 #include "client/recorded_span.h"
 
+#include <algorithm>
+
 #include "client/page_reader.h"
 
 namespace curlew {
@@ -30,22 +32,33 @@ Segment find_later_estimate(const ClockPage& page, std::uint64_t head, std::uint
   return found;
 }
 
+/// Reduces `span` to its part on the same side of the limit as `counter`.
+void apply_limit(const EvidenceLimit& limit, std::uint64_t counter, RecordedSpan& span) {
+  const std::uint64_t limit_ticks = limit.begin_counter - span.begin_counter;
+  if (is_counter_before(counter, limit.begin_counter)) {
+    span.tick_count = std::min(span.tick_count, limit_ticks);
+    return;
+  }
+  if (limit_ticks < span.tick_count) {
+    span.begin_counter = limit.begin_counter;
+    span.tick_count -= limit_ticks;
+  }
+  span.max_evidence = std::max(span.max_evidence, limit.max_evidence);
+}
+
 /// The result is valid only if `page.head` is still `head` afterward.
 RecordedSpan copy_span(const ClockPage& page, std::uint64_t head, std::uint64_t counter) {
   const SegmentRange range = find_segment(page, head, counter);
   RecordedSpan span{.begin_counter = counter - kOpenSpanTicks};
-  std::uint64_t end_counter = range.has_end ? range.end_counter : counter + kOpenSpanTicks;
   if (range.segment != nullptr) {
     span.segment = copy_segment(*range.segment);
     span.begin_counter = span.segment.start_counter;
   }
-  if (!is_counter_before(counter, end_counter)) {
+  span.tick_count = counter + kOpenSpanTicks - span.begin_counter;
+  if (range.has_end) {
     // An unfinished commit has ended the answers, but the proof holds until it is replaced.
-    span.begin_counter = end_counter;
-    span.max_evidence = TimeEvidence::kWideInterval;
-    end_counter = counter + kOpenSpanTicks;
+    apply_limit({range.end_counter, TimeEvidence::kWideInterval}, counter, span);
   }
-  span.tick_count = end_counter - span.begin_counter;
   if (!has_estimate(span.segment)) {
     span.segment = find_later_estimate(page, head, counter);
   }
@@ -54,10 +67,14 @@ RecordedSpan copy_span(const ClockPage& page, std::uint64_t head, std::uint64_t 
 
 }  // namespace
 
-RecordedSpan find_recorded_span(const ClockPage& page, std::uint64_t counter) {
+RecordedSpan find_recorded_span(const ClockPage& page, std::uint64_t counter,
+                                std::optional<EvidenceLimit> limit) {
   while (true) {
     const std::uint64_t head = SharedMemory::load(page.head);
-    const RecordedSpan span = copy_span(page, head, counter);
+    RecordedSpan span = copy_span(page, head, counter);
+    if (limit) {
+      apply_limit(*limit, counter, span);
+    }
     if (SharedMemory::load(page.head) == head) {
       return span;
     }

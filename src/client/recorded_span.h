@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "client/recorded_time.h"
 #include "curlew/clock_page.h"
@@ -25,6 +26,9 @@ struct RecordedSpan {
     if (max_evidence == TimeEvidence::kAnswer) [[likely]] {
       return evaluate_recorded_time(segment, counter);
     }
+    if (max_evidence == TimeEvidence::kNone) {
+      return {};
+    }
     const RecordedTime time = evaluate_wide_time(segment, counter);
     return time.evidence < max_evidence
                ? RecordedTime{.evidence = max_evidence, .time_ns = time.time_ns}
@@ -32,9 +36,16 @@ struct RecordedSpan {
   }
 };
 
+/// From `begin_counter` on, a page gives no stronger evidence than `max_evidence`.
+struct EvidenceLimit {
+  std::uint64_t begin_counter = 0;
+  TimeEvidence max_evidence = TimeEvidence::kAnswer;
+};
+
 /// Returns a span that contains the past value `counter`. If the ring has no estimate for it, the
 /// span has the next later one. Never waits for the page's writer.
-[[nodiscard]] RecordedSpan find_recorded_span(const ClockPage& page, std::uint64_t counter);
+[[nodiscard]] RecordedSpan find_recorded_span(const ClockPage& page, std::uint64_t counter,
+                                              std::optional<EvidenceLimit> limit = std::nullopt);
 
 /// Has an answer exactly where convert_past_counter() has one, and then the same.
 [[nodiscard]] inline RecordedTime find_recorded_time(const ClockPage& page, std::uint64_t counter) {

@@ -14,4 +14,12 @@ namespace curlew {
 /// success, neither function can fail.
 std::optional<std::int64_t> pin_namespace_offset() noexcept;
 
+/// Returns CLOCK_BOOTTIME minus CLOCK_MONOTONIC without the offsets of the time namespace: how long
+/// this boot has been suspended, within 50 us. Makes system calls only if that difference has
+/// changed. Async-signal-safe.
+[[nodiscard]] std::int64_t read_suspended_ns() noexcept;
+
+/// Far above the error of read_suspended_ns(), and far below any real suspend.
+inline constexpr std::int64_t kMinSuspendNs = 1'000'000;
+
 }  // namespace curlew

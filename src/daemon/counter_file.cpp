@@ -61,28 +61,7 @@ std::optional<CounterSample> CounterFile::read_sample() const {
   return sample;
 }
 
-std::optional<Duration> CounterFile::read_suspended_duration() const {
-  constexpr std::size_t kSampleSize = 3 * sizeof(std::uint64_t) + sizeof(std::uint32_t);
-  constexpr std::size_t kBodySize = kSampleSize + 3 * sizeof(std::uint64_t);
-  const Result<FileDescriptor> file = open_file(path_, O_RDONLY | O_NOFOLLOW | O_NONBLOCK);
-  if (!file) {
-    return std::nullopt;
-  }
-  const Bytes bytes =
-      read_prefix(*file, kBodySize + sizeof(std::uint32_t), path_).value_or(Bytes{});
-  ByteReader reader(bytes);
-  reader.require_valid(reader.read_number<std::uint64_t>() == counter_key_);
-  std::ignore = reader.read_bytes(kSampleSize);
-  reader.require_valid(reader.read_number<std::int64_t>() == pin_namespace_offset());
-  const Duration suspended_duration{reader.read_number<std::int64_t>()};
-  const auto checksum = reader.read_number<std::uint32_t>();
-  if (reader.has_failed() || checksum != compute_crc32(ByteView(bytes).first(kBodySize))) {
-    return std::nullopt;
-  }
-  return suspended_duration;
-}
-
-void CounterFile::write_sample(const CounterSample& sample, Duration suspended_duration) const {
+void CounterFile::write_sample(const CounterSample& sample) const {
   const std::optional<std::int64_t> offset_ns = pin_namespace_offset();
   // A kill does not split one short write, and overwriting needs no free space.
   const Result<FileDescriptor> file =
@@ -97,10 +76,6 @@ void CounterFile::write_sample(const CounterSample& sample, Duration suspended_d
   // The next daemon may measure another nominal frequency.
   writer.write_number(scale_.to_ticks(sample.counter.time_since_epoch()));
   writer.write_number(sample.raw_after.count() - *offset_ns);
-  writer.write_number(compute_crc32(bytes));
-  // Releases up to 0.5.0 read and overwrite only the bytes above.
-  writer.write_number(*offset_ns);
-  writer.write_number(suspended_duration.count());
   writer.write_number(compute_crc32(bytes));
   std::ignore = write_all(*file, bytes, path_);
 }

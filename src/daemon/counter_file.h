@@ -23,8 +23,8 @@ struct EventCounter {
 [[nodiscard]] std::optional<CounterTicks> find_max_counter_before_jump(
     const CounterSample& previous, const CounterSample& current, const CounterScale& scale);
 
-/// Keeps a CounterSample beside the clock page, so that the next daemon finds a suspend or a
-/// backward jump of the counter during the downtime. A sample of any age is valid for that.
+/// Keeps a CounterSample beside the clock page, so that the next daemon finds a backward
+/// jump of the counter during the downtime. A sample of any age is valid for that.
 class CounterFile {
  public:
   CounterFile(const std::filesystem::path& runtime_directory, const CounterDescription& counter);
@@ -32,13 +32,8 @@ class CounterFile {
   /// Returns std::nullopt if the file is missing, corrupt, or of another boot or counter.
   [[nodiscard]] std::optional<CounterSample> read_sample() const;
 
-  /// Returns the `suspended_duration` of write_sample(), or std::nullopt if the file lacks it or is
-  /// from another boot, counter or time namespace.
-  [[nodiscard]] std::optional<Duration> read_suspended_duration() const;
-
-  /// Also restores a deleted file. A failure leaves the previous sample. `suspended_duration` is
-  /// the total of this boot that the daemon has handled.
-  void write_sample(const CounterSample& sample, Duration suspended_duration) const;
+  /// Also restores a deleted file. A failure leaves the previous sample.
+  void write_sample(const CounterSample& sample) const;
 
  private:
   std::filesystem::path path_;

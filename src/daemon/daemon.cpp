@@ -36,8 +36,10 @@ Daemon::Daemon(DaemonContext& context, PublishedPage page, SteadyTime load_deadl
     : context_(context),
       config_(context.config),
       log_(config_.log_level),
-      suspend_monitor_([this] { return context_.platform.get_suspended_duration(); }),
       page_(std::move(page)),
+      suspend_monitor_([this] { return context_.platform.get_suspended_duration(); },
+                       page_.get_page(), page_.get_page().counter_key == page_.counter.get_key(),
+                       page_.counter.read_ticks()),
       scale_(page_.description.ticks_per_second),
       clocks_{.read_counter = [this] { return page_.counter.read_ticks(); },
               .ticks_per_second = static_cast<double>(scale_.get_ticks_per_second()),
@@ -68,7 +70,6 @@ Daemon::Daemon(DaemonContext& context, PublishedPage page, SteadyTime load_deadl
   if (const std::optional<CounterTicks> max_counter = detect_startup_jump()) {
     page_writer_.end_counter_run(*max_counter);
   }
-  handle_downtime_suspension();
   start_host(calibrations);
   add_outputs();
 }
@@ -251,20 +252,6 @@ std::optional<CounterTicks> Daemon::detect_startup_jump() {
   return max_counter;
 }
 
-void Daemon::handle_downtime_suspension() {
-  const std::optional<Duration> earlier_duration = counter_file_.read_suspended_duration();
-  if (!earlier_duration || !suspend_monitor_.has_suspended_since(*earlier_duration)) {
-    return;
-  }
-  has_startup_jump_ = true;
-  log_.write_line(LogLevel::kWarn, "the machine was suspended before this start");
-  const CounterTicks begin_counter = page_writer_.get_newest_segment().start_counter + 1;
-  page_writer_.end_estimate();
-  page_writer_.end_estimate_since(begin_counter);
-  // A segment that follows the last save keeps the host from restoring the saved bound.
-  page_writer_.end_estimate_since(page_.counter.read_ticks());
-}
-
 CounterTicks Daemon::read_event_counter() {
   CounterSample previous = std::exchange(last_event_, sample_counter()).sample;
   const auto report_discontinuity = [&](Duration suspended_duration) {
@@ -283,10 +270,11 @@ CounterTicks Daemon::read_event_counter() {
     next_file_check_time_ = {};
   };
   page_.vmclock.check_marker(last_event_.ticks, report_disruption);
-  while (const std::optional<Duration> suspension = suspend_monitor_.take_suspension()) {
+  suspend_monitor_.check_suspension(last_event_.ticks, [&](const auto& suspension) {
     last_event_ = sample_counter();
-    report_discontinuity(*suspension);
-  }
+    report_discontinuity(suspension.duration);
+    host_->end_estimate_since(suspension.begin_counter);
+  });
   if (has_counter_lost_time(previous, last_event_.sample)) {
     report_discontinuity(Duration::zero());
   }
@@ -448,7 +436,7 @@ Result<> Daemon::restore_runtime_files() {
   }
   // Until the history has the alarm, the next daemon must find the jump again.
   if (!std::exchange(has_startup_jump_, false)) {
-    counter_file_.write_sample(last_event_.sample, suspend_monitor_.get_total_duration());
+    counter_file_.write_sample(last_event_.sample);
   }
   return {};
 }

@@ -85,8 +85,6 @@ class Daemon final : private HostActions {
   /// Recreates deleted files of the runtime directory. Fails only if no later call can succeed.
   [[nodiscard]] Result<> check_runtime_files();
   [[nodiscard]] Result<> restore_runtime_files();
-  /// Ends the inherited intervals if the machine was suspended after the previous daemon's exit.
-  void handle_downtime_suspension();
   void collect_status(CounterTicks now);
   void publish_status();
 
@@ -95,14 +93,14 @@ class Daemon final : private HostActions {
   Log log_;
   ErrorTracker runtime_error_{log_, "runtime_dir"};
   CompletionQueue completions_;
-  SuspendMonitor suspend_monitor_;
   PublishedPage page_;
+  SuspendMonitor suspend_monitor_;
   CounterScale scale_;
   TransportClocks clocks_;
   CounterFile counter_file_{config_.runtime_directory, page_.description};
   /// Of the last check for a jump. At first, the sample is that of the previous daemon.
   EventCounter last_event_{.sample = counter_file_.read_sample().value_or(sample_counter().sample)};
-  /// Set by a jump or a suspend before the start, until the first check of the runtime files.
+  /// Set by a jump before the start, until the first check of the runtime files.
   bool has_startup_jump_ = false;
   PageWriter page_writer_;
   PageSettingsFile page_settings_{config_};

@@ -219,9 +219,9 @@ Result<PublishedPage> open_published_page(const DaemonConfig& config) {
   }
   CURLEW_ASSIGN_OR_RETURN(VmClockMonitor vmclock,
                           VmClockMonitor::open_device(config.guards.vmclock_path));
-  const std::size_t size = sizeof(ClockPage) + (vmclock.has_device() ? sizeof(VmClockRecord) : 0);
   CURLEW_ASSIGN_OR_RETURN(FileDescriptor file, open_owned_file(path, kPublicFileMode));
-  CURLEW_ASSIGN_OR_RETURN(MappedFile mapping, MappedFile::allocate_and_map(file, size, path));
+  CURLEW_ASSIGN_OR_RETURN(MappedFile mapping,
+                          MappedFile::allocate_and_map(file, kClockPageFileSize, path));
   // The measurement of the TSC takes as long as this delay.
   const auto start_time = std::chrono::steady_clock::now() + kNewPageDelay;
   const CounterDescription description = counter->measure_description();

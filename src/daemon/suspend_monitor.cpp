@@ -2,16 +2,16 @@
 
 #include <sys/timerfd.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "client/clock_sample.h"
+#include "client/page_reader.h"
+#include "client/time_namespace.h"
 #include "daemon/descriptor_store.h"
 
 namespace curlew {
 namespace {
-
-// Far above the error of read_suspended_duration(), and far below any real suspension.
-constexpr Duration kMinSuspension = std::chrono::milliseconds{1};
 
 /// A timer from an earlier process also reports the steps while no daemon ran.
 FileDescriptor open_step_timer() {
@@ -27,21 +27,38 @@ FileDescriptor open_step_timer() {
 
 }  // namespace
 
-SuspendMonitor::SuspendMonitor(std::function<Duration()> read_total_duration)
+SuspendMonitor::SuspendMonitor(std::function<Duration()> read_total_duration, ClockPage& page,
+                               bool is_same_counter, CounterTicks now)
     : timer_(open_step_timer()),
       read_total_duration_(std::move(read_total_duration)),
-      total_duration_(read_total_duration_()) {}
+      page_(page),
+      record_(const_cast<SuspendRecord&>(get_suspend_record(page))) {
+  if (!is_same_counter || !has_suspend_record(page)) {
+    SharedMemory::store(record_.verified_counter, now);
+    accept_total(read_total_duration_());
+  }
+}
 
 void SuspendMonitor::rearm_timer() { arm_step_timer(timer_.get()); }
 
-bool SuspendMonitor::has_suspended_since(Duration earlier_duration) const {
-  return total_duration_ - kMinSuspension >= earlier_duration;
+void SuspendMonitor::check_suspension(CounterTicks now,
+                                      const std::function<void(const Suspension&)>& end_answers) {
+  // Puts the end of the answers after a save of the same event, which it must supersede.
+  constexpr CounterTicks kEventTicks = 16;
+  const Duration total_duration = read_total_duration_();
+  if (total_duration.count() - kMinSuspendNs >= record_.suspended_ns) [[unlikely]] {
+    const Duration earlier_duration{std::max(record_.suspended_ns, -kTimestampLimit.count())};
+    end_answers({total_duration - earlier_duration, record_.verified_counter + kEventTicks});
+  } else {
+    SharedMemory::store(record_.verified_counter, now);
+  }
+  accept_total(total_duration);
 }
 
-std::optional<Duration> SuspendMonitor::take_suspension() {
-  const Duration total_duration = read_total_duration_();
-  const Duration suspension = total_duration - std::exchange(total_duration_, total_duration);
-  return suspension >= kMinSuspension ? std::optional{suspension} : std::nullopt;
+void SuspendMonitor::accept_total(Duration total_duration) {
+  SharedMemory::store(record_.suspended_ns, total_duration.count());
+  // No event publishes nearly this many segments.
+  SharedMemory::store(record_.end_sequence, page_.head / 2 + kSegmentRingSize);
 }
 
 }  // namespace curlew

@@ -1,36 +1,45 @@
 #pragma once
 
 #include <functional>
-#include <optional>
 
 #include "common/units.h"
+#include "curlew/clock_page.h"
+#include "host/counter_identity.h"
 #include "platform/file_descriptor.h"
 
 namespace curlew {
 
-/// Detects suspension of the machine, during which the counter may stop or restart.
+/// Detects a suspend of the machine, during which the counter may stop or restart. It keeps the
+/// SuspendRecord of a page, against which readers and later daemons make the same check.
 class SuspendMonitor {
  public:
-  /// `read_total_duration` returns the time that this boot has spent suspended.
-  explicit SuspendMonitor(std::function<Duration()> read_total_duration);
+  struct Suspension {
+    Duration duration;
+    CounterTicks begin_counter = 0;  ///< The first counter value that may follow it.
+  };
+
+  /// `read_total_duration` returns the time that this boot has spent suspended. `page` starts a
+  /// writable mapping of kClockPageFileSize bytes, and outlives the monitor. The record of an
+  /// earlier daemon stays if `is_same_counter`.
+  SuspendMonitor(std::function<Duration()> read_total_duration, ClockPage& page,
+                 bool is_same_counter, CounterTicks now);
 
   /// Becomes readable when the machine resumes or the system clock is set, until rearm_timer().
   [[nodiscard]] int get_descriptor() const { return timer_.get(); }
   void rearm_timer();
 
-  /// Returns the length of any suspension since the previous call.
-  [[nodiscard]] std::optional<Duration> take_suspension();
-
-  /// Returns the total suspended time as of the last take_suspension(), or of the construction.
-  [[nodiscard]] Duration get_total_duration() const { return total_duration_; }
-
-  /// Returns whether there has been a suspension since the total was `earlier_duration`.
-  [[nodiscard]] bool has_suspended_since(Duration earlier_duration) const;
+  /// After a suspend, calls `end_answers`, and then lets readers accept the new total. `now` is a
+  /// counter value just read.
+  void check_suspension(CounterTicks now,
+                        const std::function<void(const Suspension&)>& end_answers);
 
  private:
+  void accept_total(Duration total_duration);
+
   FileDescriptor timer_;
   std::function<Duration()> read_total_duration_;
-  Duration total_duration_;
+  const ClockPage& page_;
+  SuspendRecord& record_;
 };
 
 }  // namespace curlew

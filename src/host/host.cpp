@@ -176,6 +176,10 @@ void Host::handle_counter_discontinuity(Duration suspended_duration, CounterTick
   state_->handle_counter_discontinuity(suspended_duration, now, idle_duration);
 }
 
+void Host::end_estimate_since(CounterTicks begin_counter) {
+  state_->timekeeper.end_estimate_since(begin_counter);
+}
+
 void Host::handle_counter_disruption(CounterTicks begin_counter, CounterTicks now,
                                      Duration idle_duration) {
   state_->alarms.clear_alarm(AlarmKind::kCounterDiscontinuity);

@@ -75,6 +75,10 @@ class Host {
   void handle_counter_discontinuity(Duration suspended_duration, CounterTicks now,
                                     Duration idle_duration = {});
 
+  /// Takes back the page's times from the past value `begin_counter` on. Call it after
+  /// handle_counter_discontinuity(), if the discontinuity may have been that early.
+  void end_estimate_since(CounterTicks begin_counter);
+
   /// As handle_counter_discontinuity(), for a disruption that the hypervisor has reported. It
   /// lasted an unknown time from `begin_counter` or later, and may have changed the rate.
   void handle_counter_disruption(CounterTicks begin_counter, CounterTicks now,

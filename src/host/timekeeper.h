@@ -99,6 +99,9 @@ class Timekeeper {
   void handle_counter_discontinuity(Duration suspended_duration, CounterTicks now,
                                     Duration idle_duration);
   bool accept_time_jump(std::string_view operator_name);
+  void end_estimate_since(CounterTicks begin_counter) {
+    publisher_.end_estimate_since(begin_counter);
+  }
   /// Call after handle_counter_discontinuity(). Also discards the rate, and the page's times from
   /// `begin_counter` on.
   void handle_counter_disruption(const HostSettings& settings, CounterTicks begin_counter);

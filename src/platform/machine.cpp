@@ -3,7 +3,6 @@
 #if defined(__x86_64__)
 #include <cpuid.h>
 #endif
-#include "client/clock_sample.h"
 #include "client/counter_source.h"
 #include "client/time_namespace.h"
 #include "common/machine_id.h"
@@ -14,9 +13,6 @@ namespace curlew {
 namespace {
 
 constexpr std::size_t kMaxIdentifierSize = 4096;
-
-// Three clock reads take a few microseconds at most, unless the thread is preempted.
-constexpr Duration kMaxReadDuration = std::chrono::microseconds{50};
 
 constexpr const char* kHostNamePath = "/proc/sys/kernel/hostname";
 
@@ -57,13 +53,6 @@ Duration read_host_monotonic_clock() {
   return Duration{read_posix_clock_ns(CLOCK_MONOTONIC) - pin_namespace_offset().value_or(0)};
 }
 
-Duration read_suspended_duration() {
-  constexpr int kMaxAttemptCount = 100;
-  const auto [monotonic_ns, boot_time_ns] =
-      read_bracketed([] { return read_posix_clock_ns(CLOCK_MONOTONIC); },
-                     [] { return read_posix_clock_ns(CLOCK_BOOTTIME); }, kMaxAttemptCount,
-                     kMaxReadDuration.count());
-  return Duration{boot_time_ns - static_cast<std::int64_t>(monotonic_ns.earliest)};
-}
+Duration read_suspended_duration() { return Duration{read_suspended_ns()}; }
 
 }  // namespace curlew

@@ -1,4 +1,4 @@
-// Recorded times without a daemon. The offset of a time namespace stands in for a suspend.
+// A reader's own check for a suspend, for which a lower total in the page stands in.
 
 #include <gtest/gtest.h>
 #include <sched.h>
@@ -6,8 +6,12 @@
 #include <unistd.h>
 
 #include <fstream>
+#include <random>
+#include <thread>
+#include <vector>
 
 #include "client/recorded_span.h"
+#include "client/time_namespace.h"
 #include "curlew/clock.h"
 #include "support/temporary_directory.h"
 #include "support/test_page.h"
@@ -28,28 +32,118 @@ int run_in_child(const auto& run_child) {
   return WIFEXITED(status) ? WEXITSTATUS(status) : -1;
 }
 
-TEST(SuspendReaderTest, SuspendEndsTheWideIntervalOfAnExitedWriter) {
-  const TemporaryDirectory directory;
-  TestPage page(directory.get_path());
+class SuspendReaderTest : public testing::Test {
+ protected:
+  SuspendReaderTest() {
+    page.publish_time();
+    record = {.suspended_ns = read_suspended_ns(), .end_sequence = UINT64_MAX};
+    clock.attach_page();
+  }
+
+  void suspend_machine() {
+    record.verified_counter = clock.read_counter();
+    record.suspended_ns -= 2 * kMinSuspendNs;
+  }
+
+  [[nodiscard]] TimeEvidence get_evidence(std::uint64_t counter) const {
+    return clock.find_recorded_span(counter).evaluate_counter(counter).evidence;
+  }
+
+  TemporaryDirectory directory;
+  TestPage page{directory.get_path()};
+  SuspendRecord& record = const_cast<SuspendRecord&>(get_suspend_record(page.get_page()));
+  Clock clock{directory.get_path()};
+};
+
+TEST_F(SuspendReaderTest, SuspendEndsEveryOutOfLineRead) {
+  for (const std::uint64_t writer_state : {std::uint64_t{1}, kWriterExitedFlag}) {
+    page.get_page().writer_state = writer_state;
+    record.suspended_ns = read_suspended_ns();
+    EXPECT_TRUE(clock.now());
+    suspend_machine();
+    EXPECT_FALSE(clock.read().has_time());
+    const std::uint64_t counter = clock.read_counter();
+    EXPECT_FALSE(clock.convert_counter(counter).has_time());
+    Stamp stamp;
+    ClockStatus status{};
+    EXPECT_EQ(clock.convert_counters({&counter, 1}, {&stamp, 1}, {&status, 1}), 1U);
+    std::jthread([this] { EXPECT_FALSE(clock.now()); }).join();
+  }
+  EXPECT_FALSE(clock.now());
+}
+
+/// The documented limit: a paused writer, and a counter that stood still during the suspend.
+TEST_F(SuspendReaderTest, InlineReadMissesASuspendOnlyUnderARecentSegment) {
+  const ClockPage& contents = page.get_page();
+  const std::uint64_t start_counter = page.get_writer().get_newest_segment().start_counter;
+  suspend_machine();
+  for (const std::uint64_t age_ticks : {kMaxInlineAgeTicks - 1, kMaxInlineAgeTicks}) {
+    const FixedCounter counter{start_counter + age_ticks};
+    ASSERT_TRUE(read_page_at(contents, counter.ticks).has_time());
+    Stamp stamp;
+    EXPECT_EQ(try_read_stamp(contents, contents.counter_key, counter, stamp),
+              age_ticks < kMaxInlineAgeTicks);
+  }
+}
+
+TEST_F(SuspendReaderTest, NoSpanHasEvidenceForACounterAfterTheLastCheck) {
+  std::mt19937_64 random(1);
+  std::vector<std::uint64_t> counters;
+  for (int index = 0; index < 200; ++index) {
+    if (random() % 10 == 0) {
+      page.publish_time();
+      std::this_thread::sleep_for(std::chrono::milliseconds{1});
+    }
+    counters.push_back(clock.read_counter());
+  }
+  suspend_machine();
+  for (int trial = 0; trial < 1000; ++trial) {
+    record.verified_counter = counters[random() % counters.size()];
+    const std::uint64_t first_counter = counters[random() % counters.size()];
+    const RecordedSpan span = clock.find_recorded_span(first_counter);
+    ASSERT_TRUE(span.contains(first_counter));
+    for (const std::uint64_t counter : counters) {
+      if (span.contains(counter)) {
+        ASSERT_EQ(span.evaluate_counter(counter), counter < record.verified_counter
+                                                      ? find_recorded_time(page.get_page(), counter)
+                                                      : RecordedTime{});
+      }
+    }
+  }
+}
+
+TEST_F(SuspendReaderTest, RestartedCounterGetsNoTimeOfTheOldRun) {
+  suspend_machine();
+  record.verified_counter += kMaxSpanTicks;
+  EXPECT_EQ(get_evidence(clock.read_counter()), TimeEvidence::kNone);
+}
+
+TEST_F(SuspendReaderTest, RecordThatTheWriterDoesNotKeepHasNoEffect) {
+  suspend_machine();
+  record.end_sequence = page.get_writer().get_sequence() + 1;
+  EXPECT_FALSE(clock.read().has_time());
   page.publish_time();
-  const Clock clock(directory.get_path());
-  const std::uint64_t counter = clock.read_counter() + 1000 * page.get_page().ticks_per_second;
-  const auto get_evidence = [&] {
-    return static_cast<int>(clock.find_recorded_span(counter).evaluate_counter(counter).evidence);
+  EXPECT_TRUE(clock.read().has_time());
+}
+
+TEST_F(SuspendReaderTest, OffsetOfATimeNamespaceNeitherIsNorHidesASuspend) {
+  page.get_page().writer_state = kWriterExitedFlag;
+  const auto count_answers = [this](const char* offsets) {
+    return run_in_child([&] {
+      const bool has_offsets =
+          ::unshare(CLONE_NEWTIME) == 0 &&
+          (std::ofstream("/proc/self/timens_offsets") << offsets << std::flush).good();
+      return has_offsets ? run_in_child([this] { return clock.now() ? 1 : 0; })
+                         : kNoNamespaceExitCode;
+    });
   };
-  const auto get_evidence_after_suspend = [&] {
-    const bool has_offset =
-        ::unshare(CLONE_NEWTIME) == 0 &&
-        (std::ofstream("/proc/self/timens_offsets") << "boottime 60 0" << std::flush).good();
-    return has_offset ? run_in_child(get_evidence) : kNoNamespaceExitCode;
-  };
-  const int evidence_with_writer = run_in_child(get_evidence_after_suspend);
-  if (evidence_with_writer == kNoNamespaceExitCode) {
+  const int answer_count = count_answers("monotonic 7 0\nboottime 60 0");
+  if (answer_count == kNoNamespaceExitCode) {
     GTEST_SKIP() << "this user may not create a time namespace with an offset";
   }
-  EXPECT_EQ(evidence_with_writer, static_cast<int>(TimeEvidence::kWideInterval));
-  page.get_page().writer_state = kWriterExitedFlag;
-  EXPECT_EQ(run_in_child(get_evidence_after_suspend), static_cast<int>(TimeEvidence::kEstimate));
+  EXPECT_EQ(answer_count, 1);
+  suspend_machine();
+  EXPECT_EQ(count_answers("monotonic 60 0"), 0);
 }
 
 }  // namespace

@@ -28,8 +28,6 @@ class VmClockReaderTest : public testing::Test {
   VmClockReaderTest() {
     std::ofstream(device_path).put('\0');
     write_marker(1);
-    std::filesystem::resize_file(directory.get_path() / kClockPageFileName,
-                                 sizeof(ClockPage) + sizeof(VmClockRecord));
     record.disruption_marker = 1;
     device_path.string().copy(record.device_path.data(), record.device_path.size() - 1);
     page.get_page().writer_state = kVmClockFlag | kWriterExitedFlag;

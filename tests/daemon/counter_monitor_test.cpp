@@ -32,7 +32,7 @@ TEST(CounterMonitorTest, IgnoresFrequencyErrorAndPreemption) {
 
 TEST(CounterFileTest, KeepsTheTicksAcrossAChangeOfNominalFrequency) {
   const TemporaryDirectory directory;
-  CounterFile(directory.get_path(), {}).write_sample({5s, CounterTime{100s}, 6s}, 0s);
+  CounterFile(directory.get_path(), {}).write_sample({5s, CounterTime{100s}, 6s});
   const CounterSample sample =
       CounterFile(directory.get_path(), {.ticks_per_second = 2'000'000'000}).read_sample().value();
   EXPECT_EQ(sample.raw_before, 5s);
@@ -44,12 +44,12 @@ TEST(CounterFileTest, RejectsAnotherBootAnotherCounterAndACorruptFile) {
   const TemporaryDirectory directory;
   const CounterFile file(directory.get_path(), {});
   EXPECT_FALSE(file.read_sample());
-  file.write_sample(kFirstCounterSample, 0s);
+  file.write_sample(kFirstCounterSample);
   EXPECT_FALSE(CounterFile(directory.get_path(), {.boot_id = {1}}).read_sample());
   EXPECT_FALSE(CounterFile(directory.get_path(), {.kind = CounterKind::kTsc}).read_sample());
   const std::filesystem::path path = directory.get_path() / "counter";
   for (int offset = 0; offset < 36; ++offset) {
-    file.write_sample(kFirstCounterSample, 0s);
+    file.write_sample(kFirstCounterSample);
     ASSERT_TRUE(file.read_sample());
     std::fstream(path).seekp(offset).put('?');
     EXPECT_FALSE(file.read_sample()) << offset;

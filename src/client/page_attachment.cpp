@@ -1,0 +1,130 @@
+#include "client/page_attachment.h"
+
+#include <algorithm>
+
+#include "client/segment_builder.h"
+#include "client/time_namespace.h"
+
+namespace curlew {
+namespace {
+
+std::uint64_t get_check_interval_ticks(const ClockPage& page) {
+  return SharedMemory::load(page.ticks_per_second) / 1000 * kDeletionCheckInterval.count();
+}
+
+/// The thread's last result of read_suspended_ns(), and a counter value from before it.
+struct SuspendCheck {
+  std::uint64_t counter = std::uint64_t{1} << 63;
+  std::int64_t suspended_ns = 0;
+};
+[[gnu::tls_model("initial-exec")]] constinit thread_local SuspendCheck last_suspend_check;
+
+/// Returns at least the time that this boot had spent suspended at the past value `counter`.
+std::int64_t find_suspended_ns(std::uint64_t counter) {
+  // At most 66 us. The counter runs for much longer while a suspend freezes and thaws the threads.
+  constexpr std::uint64_t kValidTicks = std::uint64_t{1} << 16;
+  if (counter - last_suspend_check.counter >= kValidTicks) [[unlikely]] {
+    last_suspend_check.suspended_ns = read_suspended_ns();
+    std::atomic_signal_fence(std::memory_order_release);
+    last_suspend_check.counter = counter;
+  }
+  return last_suspend_check.suspended_ns;
+}
+
+/// What the writer has accepted. It ends the page's segments before it accepts a change.
+class AcceptedState {
+ public:
+  explicit AcceptedState(const PageAttachment& attachment) {
+    const ClockPage& page = attachment.get_page();
+    if (attachment.disruption_marker && uses_vmclock(page)) {
+      marker_address_ = attachment.disruption_marker.get();
+      marker_ = SharedMemory::load(get_vmclock_record(page).disruption_marker);
+    }
+    if (has_suspend_record(page)) {
+      suspended_ns_ = SharedMemory::load(get_suspend_record(page).suspended_ns);
+    }
+  }
+
+  [[nodiscard]] bool has_new_marker() const {
+    return marker_address_ != nullptr && SharedMemory::load(*marker_address_) != marker_;
+  }
+  [[nodiscard]] bool has_new_suspend(std::optional<std::uint64_t> counter) const {
+    return (counter ? find_suspended_ns(*counter) : read_suspended_ns()) - kMinSuspendNs >=
+           suspended_ns_;
+  }
+
+ private:
+  const std::uint64_t* marker_address_ = nullptr;
+  std::uint64_t marker_ = 0;
+  std::int64_t suspended_ns_ = INT64_MAX;
+};
+
+}  // namespace
+
+const std::uint64_t* PageAttachment::get_marker_address() const {
+  if (disruption_marker || vmclock_path.empty()) {
+    return disruption_marker.get();
+  }
+  return &get_vmclock_record(get_page()).disruption_marker;
+}
+
+Reading PageAttachment::read_time() const {
+  const AcceptedState accepted(*this);
+  Reading reading = read_page(get_page(), counter_key, counter);
+  if (accepted.has_new_marker() || accepted.has_new_suspend(reading.counter)) [[unlikely]] {
+    reading = {.counter = reading.counter};
+  }
+  return reading;
+}
+
+std::optional<EvidenceLimit> PageAttachment::find_evidence_limit(
+    std::optional<std::uint64_t> max_counter) const {
+  const ClockPage& page = get_page();
+  const AcceptedState accepted(*this);
+  if (const bool has_suspend = accepted.has_new_suspend(max_counter);
+      has_suspend || accepted.has_new_marker()) [[unlikely]] {
+    // The writer checks the marker first, so the counter of the suspend record is never later.
+    const std::uint64_t verified_counter =
+        SharedMemory::load(has_suspend ? get_suspend_record(page).verified_counter
+                                       : get_vmclock_record(page).verified_counter);
+    // A counter that has restarted repeats the values of the page's segments.
+    const bool has_restarted = is_counter_before(counter.read_ticks(), verified_counter);
+    return {{has_restarted ? 0 : verified_counter, TimeEvidence::kNone}};
+  }
+  if (is_orphaned()) [[unlikely]] {
+    return {{SharedMemory::load(page.publish_counter), TimeEvidence::kEstimate}};
+  }
+  return std::nullopt;
+}
+
+bool PageAttachment::is_safe_successor(const PageAttachment& successor) const {
+  const ClockPage& old_page = get_page();
+  const Segment& last_segment = old_page.get_segment(SharedMemory::load(old_page.head) / 2);
+  const Reading reading = successor.read_time();
+  std::uint64_t end_counter = counter.read_ticks();
+  if (has_writer_exited(old_page)) {
+    // The old file stopped answering at least this long before the new one started.
+    end_counter -=
+        std::min(get_check_interval_ticks(old_page), end_counter - last_segment.start_counter);
+  }
+  // A page without an answer still keeps the order with the time that it has recorded.
+  const ClockPage& new_page = successor.get_page();
+  const std::int64_t time_ns =
+      reading.has_time()
+          ? reading.time_ns
+          : SharedMemory::load(
+                new_page.get_segment(SharedMemory::load(new_page.head) / 2).start_time_ns);
+  return time_ns >= find_successor_start(last_segment, end_counter).min_time_ns;
+}
+
+bool PageAttachment::is_deleted() const {
+  const std::uint64_t ticks = counter.read_ticks();
+  std::uint64_t check = last_check.load();
+  if ((ticks | 1) - check >= get_check_interval_ticks(get_page())) {
+    check = (ticks & ~std::uint64_t{1}) | (is_file_at_path(mapping.file, path) ? 1 : 0);
+    last_check = check;
+  }
+  return check % 2 == 0;
+}
+
+}  // namespace curlew
