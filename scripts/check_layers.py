@@ -16,7 +16,8 @@ RESTRICTED_MODULES: dict[str, set[str]] = {
     "stamp_writer": {"curlew", "client", "stamp_format"},
     "estimator": {"common"},
     "ntp": {"common"},
-    "host": {"common", "curlew", "client", "estimator", "ntp"},
+    "ptp": {"common", "ntp"},
+    "host": {"common", "curlew", "client", "estimator", "ntp", "ptp"},
 }
 
 

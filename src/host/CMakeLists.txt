@@ -1,1 +1,1 @@
-curlew_add_library(curlew_host curlew_client curlew_common curlew_estimator curlew_identity curlew_ntp curlew_polling)
+curlew_add_library(curlew_host curlew_client curlew_common curlew_estimator curlew_identity curlew_ntp curlew_polling curlew_ptp)

@@ -27,7 +27,8 @@ inline constexpr Duration kRootDistanceResolution{15'259};
           .is_local_reference = is_local_reference(measurement.stratum, measurement.reference_id),
           .is_fed_by_curlew = measurement.is_fed_by_curlew,
           .is_relay = relay.has_value(),
-          .rests_on_declaration = relay && relay->rests_on_declaration};
+          .rests_on_declaration =
+              measurement.rests_on_declaration || (relay && relay->rests_on_declaration)};
 }
 
 /// Returns which declared value `reply` fails, if get_server_error() has no result for it.

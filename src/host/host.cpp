@@ -55,7 +55,7 @@ std::string describe_rejected_state(const LoadedCalibrations& calibrations, cons
 Host::State::State(const HostSettings& host_settings, const ResumePlan& plan,
                    PageWriter& page_writer, NonceSource& host_nonce_source,
                    HostActions& host_actions, CounterTicks now)
-    : settings(host_settings),
+    : settings(complete_settings(host_settings)),
       actions(host_actions),
       nonce_source(host_nonce_source),
       servers(settings, get_known_servers(settings, plan)),

@@ -17,14 +17,18 @@
 #include "host/polling/flow_id.h"
 #include "host/polling/poll_scheduler.h"
 #include "ntp/nonce_source.h"
+#include "ptp/ptp_source.h"
 
 namespace curlew {
 
 /// The I/O that a Host asks of its driver. No function may block or call back into the Host.
 class HostActions : public HostObserver {
  public:
-  /// `packet` is valid during the call only.
+  /// `packet` is valid during the call only. That of a hardware clock goes to ptp4l.
   virtual void send_packet(std::size_t server_index, FlowId flow_id, ByteView packet) = 0;
+
+  /// Asks for a read of a SourceKind::kPhc, followed by Host::handle_clock_reading().
+  virtual void read_hardware_clock(std::size_t /*server_index*/, const PhcRequest& /*request*/) {}
 
   /// Asks for CalibrationStore::save_calibration(), followed by Host::handle_save_result(). Until
   /// then, `encoded_calibration` stays valid and the host starts no other save.
@@ -61,6 +65,8 @@ class Host {
   /// `transmit_counter` corrects the transmit time of the request that the packet answers.
   void handle_packet(std::size_t server_index, ByteView packet, CounterTicks receive_counter,
                      CounterTicks now, std::optional<CounterTicks> transmit_counter = std::nullopt);
+
+  void handle_clock_reading(std::size_t server_index, const PhcReading& reading, CounterTicks now);
 
   void handle_save_result(const Result<>& result, CounterTicks now);
 

@@ -79,11 +79,25 @@ void update_traceability(ServerSet& servers, const VoteTable& votes, std::size_t
   }
 }
 
+/// The wait for a PTP server's next Sync is no sign of load. Returns `exchange` as if that Sync had
+/// left when the request arrived.
+Exchange remove_sync_wait(Exchange exchange, const std::optional<Estimate>& estimate) {
+  const Duration wait = std::clamp(exchange.server_transmit - exchange.server_receive, Duration{},
+                                   exchange.counter_receive - exchange.counter_send);
+  exchange.server_transmit -= wait;
+  exchange.counter_receive -=
+      wait + round_to_duration(estimate ? to_seconds(wait) * estimate->rate.ppb : 0);
+  return exchange;
+}
+
 }  // namespace
 
 void Host::State::send_request(const DuePoll& poll, CounterTicks now, CounterTime counter_time) {
   ServerState& server = servers.get_server(poll.server_index);
-  if (servers.admit_request(poll.server_index, poll.kind, counter_time)) {
+  const bool is_admitted = servers.admit_request(poll.server_index, poll.kind, counter_time);
+  if (is_admitted && server.ptp_source) [[unlikely]] {
+    start_ptp_poll(poll, now, counter_time);
+  } else if (is_admitted) {
     if (poll.is_urgent || has_gained_or_lost_estimate()) {
       server.association.skip_interleaved_mode();
     }
@@ -154,9 +168,51 @@ bool Host::State::add_measurement(std::size_t server_index, const Measurement& m
     had_estimate = !had_estimate;
     poll_scheduler.request_acquisition_burst(now);
   }
-  server.poller.add_exchange(measurement.request_index, *continuous_exchange,
-                             timekeeper.get_published_estimate());
+  const std::optional<Estimate>& estimate = timekeeper.get_published_estimate();
+  if (server.ptp_source) [[unlikely]] {
+    server.poller.add_exchange(measurement.request_index,
+                               remove_sync_wait(*continuous_exchange, estimate), estimate);
+  } else {
+    server.poller.add_exchange(measurement.request_index, *continuous_exchange, estimate);
+  }
   return true;
+}
+
+void Host::State::retract_exchanges(std::size_t server_index, CounterTime counter) {
+  const bool had_answer = timekeeper.has_answer();
+  timekeeper.retract_exchanges(server_index, counter);
+  if (had_answer && !timekeeper.has_answer()) {
+    poll_scheduler.start_burst(timekeeper.get_counter_time());
+  }
+  observe_timekeeper();
+  save_scheduler.request_early_save();
+}
+
+void Host::State::record_reply(std::size_t server_index, ReplyResult& reply,
+                               std::optional<std::uint64_t> answered_request_index,
+                               std::optional<CounterTicks> transmit_counter,
+                               CounterTicks receive_counter) {
+  const CounterTime now = timekeeper.get_counter_time();
+  ServerState& server = servers.get_server(server_index);
+  if (reply.status == ReplyStatus::kMeasured) {
+    if (add_measurement(server_index, reply.measurement, now)) {
+      ++progress.exchange_count;
+      observe_timekeeper();
+    } else {
+      reply.status = ReplyStatus::kInvalidTimestamp;
+    }
+  }
+  progress.dropped_packet_count += is_drop_reason(reply.status) ? 1 : 0;
+  servers.record_reply(server_index, reply, now);
+  const CounterScale& scale = timekeeper.get_scale();
+  const std::optional<CounterTime> transmit_time =
+      transmit_counter ? std::optional{scale.to_counter_time(*transmit_counter)} : std::nullopt;
+  if (!is_drop_reason(reply.status) && answered_request_index &&
+      server.poller.record_reply(*answered_request_index, transmit_time,
+                                 scale.to_counter_time(receive_counter))) {
+    poll_scheduler.schedule_follow_up(server_index, now);
+  }
+  poll_scheduler.set_plan(server_index, server.get_poll_plan(), now);
 }
 
 void Host::handle_packet(std::size_t server_index, ByteView packet, CounterTicks receive_counter,
@@ -164,17 +220,21 @@ void Host::handle_packet(std::size_t server_index, ByteView packet, CounterTicks
   State& state = *state_;
   const CounterTime counter_time = state.advance_counter(now);
   ServerState& server = state.servers.get_server(server_index);
+  if (server.ptp_source) [[unlikely]] {
+    // An unpolled server keeps sending until its grants expire.
+    if (!server.is_duplicate) {
+      state.handle_ptp_result(server_index,
+                              server.ptp_source->process_packet(packet, receive_counter,
+                                                                transmit_counter, counter_time),
+                              transmit_counter, receive_counter);
+    }
+    return;
+  }
   ReplyResult reply = server.association.process_reply(packet, receive_counter, transmit_counter);
   // Even one such server counts, because the liars may have used up the tolerance.
   if (const auto suspect_counter = server.association.take_suspect_counter()) [[unlikely]] {
-    const bool had_answer = state.timekeeper.has_answer();
-    state.timekeeper.retract_exchanges(
-        server_index, state.timekeeper.get_scale().to_counter_time(*suspect_counter));
-    if (had_answer && !state.timekeeper.has_answer()) {
-      state.poll_scheduler.start_burst(counter_time);
-    }
-    state.observe_timekeeper();
-    state.save_scheduler.request_early_save();
+    state.retract_exchanges(server_index,
+                            state.timekeeper.get_scale().to_counter_time(*suspect_counter));
   }
   if (state.settings.is_relay) {
     state.servers.reject_derived_source(server_index, reply);
@@ -185,25 +245,8 @@ void Host::handle_packet(std::size_t server_index, ByteView packet, CounterTicks
       (reply.status == ReplyStatus::kDeferred && !reply.measurement.is_fed_by_curlew)) {
     state.add_leap_vote(server_index, reply.measurement.reply_flag);
   }
-  if (reply.status == ReplyStatus::kMeasured) {
-    if (state.add_measurement(server_index, reply.measurement, counter_time)) {
-      ++state.progress.exchange_count;
-      state.observe_timekeeper();
-    } else {
-      reply.status = ReplyStatus::kInvalidTimestamp;
-    }
-  }
-  state.progress.dropped_packet_count += is_drop_reason(reply.status) ? 1 : 0;
-  state.servers.record_reply(server_index, reply, counter_time);
-  const CounterScale& scale = state.timekeeper.get_scale();
-  const std::optional<CounterTime> transmit_time =
-      transmit_counter ? std::optional{scale.to_counter_time(*transmit_counter)} : std::nullopt;
-  if (!is_drop_reason(reply.status) &&
-      server.poller.record_reply(reply.measurement.answered_request_index, transmit_time,
-                                 scale.to_counter_time(receive_counter))) {
-    state.poll_scheduler.schedule_follow_up(server_index, counter_time);
-  }
-  state.poll_scheduler.set_plan(server_index, server.get_poll_plan(), counter_time);
+  state.record_reply(server_index, reply, reply.measurement.answered_request_index,
+                     transmit_counter, receive_counter);
 }
 
 void Host::set_fed_reference_id(std::size_t server_index, std::uint32_t reference_id) {

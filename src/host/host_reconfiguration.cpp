@@ -9,6 +9,15 @@
 
 namespace curlew {
 
+HostSettings Host::State::complete_settings(HostSettings host_settings) {
+  for (ServerSettings& server : host_settings.servers) {
+    if (server.kind != SourceKind::kNtp) {
+      server.healthy_state = make_ptp_healthy_state(server.kind, server.max_error);
+    }
+  }
+  return host_settings;
+}
+
 StateIndexes Host::State::assign_servers() {
   std::vector<ServerIdentity> configured_servers;
   std::ranges::transform(settings.servers, std::back_inserter(configured_servers),
@@ -100,19 +109,27 @@ void Host::reconfigure(const HostSettings& settings, CounterTicks now) {
   State& state = *state_;
   const CounterTime counter_time = state.advance_counter(now);
   const BoundAssumptions previous = state.get_assumptions();
-  const HostSettings previous_settings = std::exchange(state.settings, settings);
+  const HostSettings previous_settings =
+      std::exchange(state.settings, State::complete_settings(settings));
   const StateIndexes state_indexes = state.assign_servers();
-  const bool has_new_server = state.servers.reconfigure(settings, previous.servers);
+  const bool has_new_server = state.servers.reconfigure(state.settings, previous.servers);
   const bool is_estimator_changed =
       previous.needs_reconfiguration(state.identities, state_indexes) ||
       settings.envelope != previous_settings.envelope ||
       settings.route_floors != previous_settings.route_floors;
   state.timekeeper.set_relay(settings.is_relay);
   if (is_estimator_changed) {
-    state.timekeeper.reconfigure(settings, state.identities.get_votes(), state_indexes);
+    state.timekeeper.reconfigure(state.settings, state.identities.get_votes(), state_indexes);
   }
   state.apply_identities();
   state.update_duplicate_alarm();
+  for (std::size_t index = 0; index < state_indexes.size(); ++index) {
+    // An exchange does not record the evidence of lock with which it was accepted.
+    if (const std::optional<std::size_t> old_index = state_indexes[index];
+        old_index && previous_settings.servers[*old_index].ptp != settings.servers[index].ptp) {
+      state.retract_exchanges(index, {});
+    }
+  }
   if (!is_estimator_changed && !has_new_server &&
       settings.poll_interval == previous_settings.poll_interval &&
       state.get_assumptions().servers == previous.servers) {

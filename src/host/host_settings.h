@@ -16,6 +16,7 @@
 #include "host/guard_settings.h"
 #include "host/identity/server_identity.h"
 #include "ntp/client_association.h"
+#include "ptp/ptp_source.h"
 
 namespace curlew {
 
@@ -35,6 +36,10 @@ struct ServerSettings {
   std::string source_address;
   /// What `address` is known to resolve to; Host::set_server_lookup() reports later results.
   LookupResult lookup;
+  /// The other kinds ignore `association` and `healthy_state`. They need `max_error`, unless the
+  /// device of a hardware clock reports an error bound.
+  SourceKind kind = SourceKind::kNtp;
+  PtpSettings ptp;
 
   [[nodiscard]] ServerIdentity make_identity() const {
     return {.name = name,
@@ -44,6 +49,15 @@ struct ServerSettings {
             .lookup = address.empty() ? LookupResult{{name}} : lookup};
   }
 };
+
+/// Returns the state with which the error of a PTP server or a hardware clock is the larger of
+/// `max_error` and the error that the source admits.
+[[nodiscard]] inline HealthyState make_ptp_healthy_state(SourceKind kind,
+                                                         std::optional<Duration> max_error) {
+  return {.root_distance = max_error.value_or(Duration{}),
+          .stratum = 1,
+          .reference_id = get_reference_id(kind)};
+}
 
 /// Requests to a server in one poll interval while faster polls narrow the bound.
 inline constexpr int kDefaultFastPollCount = 8;

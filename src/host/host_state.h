@@ -65,8 +65,23 @@ struct Host::State {
   void add_leap_vote(std::size_t server_index, const ReplyLeapFlag& flag);
   /// Returns false if the timekeeper drops the measurement.
   bool add_measurement(std::size_t server_index, const Measurement& measurement, CounterTime now);
+  void retract_exchanges(std::size_t server_index, CounterTime counter);
+  /// Uses the measurement of `reply`, if any, and adapts the polls to the reply's timing.
+  void record_reply(std::size_t server_index, ReplyResult& reply,
+                    std::optional<std::uint64_t> answered_request_index,
+                    std::optional<CounterTicks> transmit_counter, CounterTicks receive_counter);
+
+  // Defined in host_ptp.cpp.
+  void start_ptp_poll(const DuePoll& poll, CounterTicks now, CounterTime counter_time);
+  void send_ptp_requests(std::size_t server_index, const PtpActions& result);
+  /// Returns false if `measurement` must be dropped.
+  [[nodiscard]] bool check_time_scale(std::size_t server_index, const Measurement& measurement);
+  void handle_ptp_result(std::size_t server_index, const PtpActions& result,
+                         std::optional<CounterTicks> transmit_counter,
+                         CounterTicks receive_counter);
 
   // Defined in host_reconfiguration.cpp.
+  [[nodiscard]] static HostSettings complete_settings(HostSettings host_settings);
   /// Gives `identities` the servers of `settings`.
   StateIndexes assign_servers();
   [[nodiscard]] BoundAssumptions get_assumptions() const;

@@ -72,7 +72,9 @@ auto find_old_server(std::vector<ServerState>& old_servers, const ServerSettings
              std::ranges::count(configured_servers, old.name, &ServerSettings::name) == 0;
     };
     return (old.name == settings.name || is_renamed()) &&
-           old.source_address == settings.source_address && old.association == settings.association;
+           old.source_address == settings.source_address &&
+           old.association == settings.association && old.kind == settings.kind &&
+           old.ptp == settings.ptp;
   });
 }
 
@@ -82,6 +84,24 @@ bool has_same_declaration(const SavedServer& saved, const ServerState& server) {
                             saved.identity.source_address == server.settings.source_address;
   return saved.min_delays == server.settings.min_delays &&
          (saved.identity.name == server.settings.name || is_same_path);
+}
+
+void fill_ptp_status(const ServerState& server, CounterTime now, ServerStatus& status) {
+  const PtpSource& source = *server.ptp_source;
+  status.request_count = source.get_request_count();
+  status.reply_counts = source.get_reply_counts();
+  if (server.is_duplicate) {
+    return;
+  }
+  if (std::string problem = source.describe_problem(now); !problem.empty()) {
+    status.verdict = ServerVerdict::kSilent;
+    status.reason = std::move(problem);
+  } else if (server.time_scale_error) {
+    status.verdict = ServerVerdict::kFalseticker;
+    status.reason = fmt::format("it is on the wrong time scale: its time is {} s {}",
+                                std::abs(server.time_scale_error->count()),
+                                server.time_scale_error->count() > 0 ? "ahead" : "behind");
+  }
 }
 
 }  // namespace
@@ -107,7 +127,7 @@ bool ServerSet::reconfigure(const HostSettings& settings, std::vector<SavedServe
     server = std::move(*old_server);
     old_servers.erase(old_server);
     if (has_changed) {
-      server.association.discard_requests();
+      server.discard_requests();
     }
     if (settings.poll_interval != poll_interval_) {
       server.backoff = {settings.poll_interval, index};
@@ -175,7 +195,7 @@ void ServerSet::set_identities(std::span<const ServerIdentity> identities) {
       set_address(index, identity);
     }
     if (identity.is_duplicate) {
-      server.association.discard_requests();
+      server.discard_requests();
     }
     server.is_duplicate = identity.is_duplicate;
     restore_disproof(server);
@@ -208,7 +228,7 @@ void ServerSet::replace_backoff(std::size_t server_index, const ServerIdentity& 
 
 void ServerSet::set_address(std::size_t server_index, const ServerIdentity& identity) {
   ServerState& server = servers_[server_index];
-  server.association.discard_requests();
+  server.discard_requests();
   // A machine's rate limit holds for all of its addresses.
   if (!identity.lookup.has_address(server.address)) {
     replace_backoff(server_index, identity);
@@ -259,8 +279,9 @@ void ServerSet::review_verdicts(std::span<const SourceDiagnostics> sources, Coun
 
 void ServerSet::handle_counter_discontinuity() {
   for (ServerState& server : servers_) {
-    server.association.discard_requests();
+    server.discard_requests();
     server.last_exchange.reset();
+    server.unchecked_since.reset();
     server.last_drop.reset();
     server.outlier_since.reset();
   }
@@ -297,6 +318,9 @@ void ServerSet::fill_status(std::size_t server_index, CounterTime now, ServerSta
   }
   status.request_count = server.association.get_request_count();
   status.reply_counts = server.association.get_reply_counts();
+  if (server.ptp_source) {
+    fill_ptp_status(server, now, status);
+  }
   status.stratum = server.stratum;
   status.reference_id = server.reference_id;
   status.exchange_count = server.exchange_count;

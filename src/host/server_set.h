@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstddef>
 #include <map>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -22,11 +23,23 @@ struct ServerState {
   ServerState(const HostSettings& host_settings, std::size_t server_index)
       : backoff(host_settings.poll_interval, server_index),
         poller(host_settings.get_max_request_count()),
+        ptp_source(make_ptp_source(host_settings.servers[server_index].kind,
+                                   host_settings.servers[server_index].ptp)),
         association(host_settings.servers[server_index].association),
         settings(host_settings.servers[server_index]) {}
 
   [[nodiscard]] PollPlan get_poll_plan() const {
-    return backoff.has_rate_limit() || is_duplicate ? PollPlan{} : poller.get_plan();
+    return backoff.has_rate_limit() || is_duplicate ||
+                   (ptp_source && !ptp_source->allows_fast_polls())
+               ? PollPlan{}
+               : poller.get_plan();
+  }
+
+  void discard_requests() {
+    association.discard_requests();
+    if (ptp_source) {
+      ptp_source->discard_requests();
+    }
   }
 
   [[nodiscard]] bool has_fresh_exchange(CounterTime now) const;
@@ -49,12 +62,18 @@ struct ServerState {
   DeclarationState declaration_state = DeclarationState::kTrusted;
   /// A copy of DeclarationMonitor::is_residence_suspicion(), which outlasts a change of the path.
   bool is_residence_suspicion = false;
+  /// If it is set, `association` and `backoff` are unused.
+  std::unique_ptr<PtpSource> ptp_source;
   ClientAssociation association;
   ServerSettings settings;
   /// Of the last measurement, after `max_error`.
   std::optional<Duration> root_distance;
   /// Set if the last reply was outside `settings.healthy_state`.
   std::optional<AdvertisedError> unhealthy_reply;
+  /// Set if the last measurement of `ptp_source` was dropped for being this far ahead.
+  std::optional<std::chrono::seconds> time_scale_error;
+  /// The start of its measurements that no served time has checked for such an error.
+  std::optional<CounterTime> unchecked_since;
   std::uint64_t dropped_packet_count = 0;
   std::optional<CounterTime> last_drop;
   ReplyStatus last_drop_reason{};
@@ -93,7 +112,7 @@ class ServerSet {
       return server.get_poll_plan() != PollPlan{} && !server.poller.is_reply_outstanding();
     }
     return !server.is_duplicate && !server.poller.skip_regular_poll() &&
-           server.backoff.admit_request(now);
+           (server.ptp_source || server.backoff.admit_request(now));
   }
 
   /// Drops a measurement of a server that a Curlew host feeds, unless an independent server answers

@@ -148,9 +148,8 @@ class Timekeeper {
   }
 
   /// Whether the newest segment answers at the current counter value.
-  [[nodiscard]] bool has_answer() const {
-    return publisher_.predict_reading(now_ticks_).has_time();
-  }
+  [[nodiscard]] bool has_answer() const { return predict_reading().has_time(); }
+  [[nodiscard]] Reading predict_reading() const { return publisher_.predict_reading(now_ticks_); }
 
   /// Returns whether the rate is still so uncertain that the published bound is about to become too
   /// wide for an answer.

@@ -57,6 +57,8 @@ struct Measurement {
   /// Whether the server's time comes from a chrony feed. `root_distance` then includes the feed's
   /// error, and no declaration may reduce it.
   bool is_fed_by_curlew = false;
+  /// Whether the source has no error bound of its own that a protocol proves, as with PTP.
+  bool rests_on_declaration = false;
   /// The value of get_request_count() just after this exchange's request was made.
   std::uint64_t request_index = 0;
   /// That of the request which the reply answers. In interleaved mode it is a later one.

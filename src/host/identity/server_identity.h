@@ -24,6 +24,11 @@ using Addresses = std::vector<std::string>;
   return address.starts_with('[');
 }
 
+/// The address of a hardware clock is the path of its device.
+[[nodiscard]] inline bool is_device_address(const std::string& address) {
+  return address.starts_with('/');
+}
+
 /// Where a server's packets can go.
 struct LookupResult {
   /// Of the configured name, in order of preference; empty until it has resolved.

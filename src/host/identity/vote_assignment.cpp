@@ -194,7 +194,7 @@ bool needs_group(const ServerIdentity& server, const ServerIdentity& other) {
   const auto has_only_family = [](const ServerIdentity& entry, bool is_ipv6) {
     const Addresses& addresses =
         entry.is_redirected() ? entry.lookup.redirect_addresses : entry.lookup.addresses;
-    return !addresses.empty() &&
+    return !addresses.empty() && !is_device_address(addresses.front()) &&
            std::ranges::count(addresses, is_ipv6, is_ipv6_address) == std::ssize(addresses);
   };
   return server.group.empty() && has_only_family(server, true) && has_only_family(other, false);

@@ -1,0 +1,1 @@
+curlew_add_library(curlew_ptp_mock curlew_ptp)

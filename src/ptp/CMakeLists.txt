@@ -1,0 +1,1 @@
+curlew_add_library(curlew_ptp curlew_common curlew_ntp)

@@ -1,0 +1,267 @@
+#include "ptp/unicast_client.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "ptp/time_scale.h"
+
+namespace curlew {
+namespace {
+
+/// A later Follow_Up may belong to another Sync with the same sequence ID.
+constexpr Duration kSyncLifetime = std::chrono::seconds{1};
+constexpr std::size_t kMaxSyncCount = 32;
+/// An Announce whose sequence ID is less than this below the latest one was overtaken.
+constexpr std::uint16_t kAnnounceReorderWindow = 1024;
+
+/// A positive correction field is a switch's claim, and would narrow the limit. A negative one is
+/// part of the server's timestamp, and widens it. Rounds down.
+Duration get_negative_correction(const PtpMessage& message) {
+  return Duration{std::min<std::int64_t>(message.correction, 0) >> 16};
+}
+
+}  // namespace
+
+UnicastClient::UnicastClient(const PtpSettings& settings) : PtpSource(settings) { reset_grants(); }
+
+void UnicastClient::reset_grants() {
+  grants_ = {{PtpMessageType::kAnnounce, 0, 1},
+             {PtpMessageType::kSync, settings_.log_sync_interval, 0},
+             {PtpMessageType::kDelayResponse, settings_.log_sync_interval, 0}};
+}
+
+PtpActions UnicastClient::start_poll(std::uint64_t counter_send, CounterTime now,
+                                     NonceSource& nonce_source) {
+  initialize_identity(nonce_source);
+  PtpActions actions;
+  const bool is_delay_response_missing =
+      !requests_.empty() && !requests_.back().server_receive && is_missing(kDelayGrant, now);
+  if (grants_[kDelayGrant].is_active(now)) {
+    actions.request_index = ++request_count_;
+    if (requests_.size() == ClientAssociation::kRequestWindowSize) {
+      requests_.pop_front();
+    }
+    requests_.push_back({.index = request_count_, .counter_send = counter_send, .send_time = now});
+    actions.messages.push_back(
+        encode_request({.type = PtpMessageType::kDelayRequest,
+                        .sequence_id = static_cast<std::uint16_t>(request_count_)}));
+  }
+  for (const GrantIndex index : {kAnnounceGrant, kSyncGrant, kDelayGrant}) {
+    if (const std::optional<UnicastTlv> request = grants_[index].make_request(
+            now, index == kDelayGrant ? is_delay_response_missing : is_missing(index, now))) {
+      actions.messages.push_back(encode_signaling(*request));
+    }
+  }
+  return actions;
+}
+
+void UnicastClient::discard_requests() {
+  reset_grants();
+  arrival_times_ = {};
+  requests_.clear();
+  syncs_.clear();
+  grandmaster_.reset();
+  unconfirmed_counter_.reset();
+  last_counter_receive_ = 0;
+}
+
+std::string UnicastClient::describe_problem(CounterTime now) const {
+  constexpr auto kNames = std::to_array<const char*>({"Announce", "Sync", "Delay_Resp"});
+  for (const GrantIndex index : {kAnnounceGrant, kSyncGrant, kDelayGrant}) {
+    if (!grants_[index].is_active(now)) {
+      return grants_[index].is_refused()
+                 ? std::string("it refuses to grant unicast ") + kNames[index] + " messages"
+                 : "it does not answer the unicast negotiation in domain " +
+                       std::to_string(settings_.domain);
+    }
+    if (index != kDelayGrant && is_missing(index, now)) {
+      return std::string("it has sent no recent ") + kNames[index] + " message";
+    }
+  }
+  return grandmaster_ ? describe_unusable_time(*grandmaster_, settings_.max_clock_class) : "";
+}
+
+bool UnicastClient::allows_fast_polls() const {
+  return grants_[kSyncGrant].has_preferred_interval() &&
+         grants_[kDelayGrant].has_preferred_interval();
+}
+
+bool UnicastClient::is_missing(GrantIndex index, CounterTime now) const {
+  const std::optional<CounterTime>& arrival_time = arrival_times_[index];
+  return !arrival_time || now - *arrival_time > grants_[index].get_receipt_timeout();
+}
+
+Bytes UnicastClient::encode_signaling(const UnicastTlv& tlv) {
+  return encode_request({.type = PtpMessageType::kSignaling,
+                         .sequence_id = signaling_sequence_id_++,
+                         .unicast_tlvs = {tlv}});
+}
+
+ReplyStatus UnicastClient::handle_message(const PtpMessage& message, const Arrival& arrival,
+                                          PtpActions& actions) {
+  using enum PtpMessageType;
+  if (message.type == kSignaling) {
+    return handle_signaling(message, arrival.now, actions);
+  }
+  if (message.type == kAnnounce) {
+    return handle_announce(message, arrival, actions);
+  }
+  if (message.type != kSync && message.type != kFollowUp && message.type != kDelayResponse) {
+    return ReplyStatus::kMalformed;
+  }
+  if (message.timestamp == Duration{} && !(message.type == kSync && message.is_two_step)) {
+    return ReplyStatus::kInvalidTimestamp;
+  }
+  if (!is_missing(kAnnounceGrant, arrival.now) &&
+      message.source.clock_identity != server_identity_) {
+    return ReplyStatus::kUnknownOrigin;
+  }
+  const ReplyStatus status = message.type == kDelayResponse
+                                 ? handle_delay_response(message, arrival, actions)
+                                 : handle_sync(message, arrival);
+  return is_drop_reason(status) ? status : complete_exchange(arrival.now, actions);
+}
+
+ReplyStatus UnicastClient::handle_signaling(const PtpMessage& message, CounterTime now,
+                                            PtpActions& actions) {
+  if (message.target != identity_ && message.target != PortIdentity{}) {
+    return ReplyStatus::kUnknownOrigin;
+  }
+  for (UnicastGrant& grant : grants_) {
+    const auto tlv = std::ranges::find(message.unicast_tlvs, grant.get_message_type(),
+                                       &UnicastTlv::message_type);
+    if (tlv == message.unicast_tlvs.end()) {
+      continue;
+    }
+    if (tlv->type == UnicastTlv::Type::kCancel) {
+      actions.messages.push_back(
+          encode_signaling({UnicastTlv::Type::kAcknowledgeCancel, tlv->message_type}));
+    } else if (tlv->type != UnicastTlv::Type::kGrant) {
+      continue;
+    }
+    grant.handle_tlv(*tlv, now);
+  }
+  return ReplyStatus::kDeferred;
+}
+
+ReplyStatus UnicastClient::handle_announce(const PtpMessage& message, const Arrival& arrival,
+                                           PtpActions& actions) {
+  const bool is_usable =
+      describe_unusable_time(message.grandmaster, settings_.max_clock_class).empty();
+  const bool is_continued =
+      !is_missing(kAnnounceGrant, arrival.now) && message.source.clock_identity == server_identity_;
+  if (is_continued && is_usable &&
+      static_cast<std::uint16_t>(announce_sequence_id_ - message.sequence_id) <
+          kAnnounceReorderWindow) {
+    return ReplyStatus::kDuplicate;
+  }
+  // The change happened at an unknown time since the previous Announce.
+  const bool has_changed =
+      !grandmaster_ || !is_usable ||
+      !describe_unusable_time(*grandmaster_, settings_.max_clock_class).empty() ||
+      get_utc_offset(*grandmaster_) != get_utc_offset(message.grandmaster);
+  if (has_changed) {
+    actions.suspect_counter = unconfirmed_counter_;
+  }
+  if (has_changed || !is_continued) {
+    completed_index_ = request_count_;
+    syncs_.clear();
+  }
+  unconfirmed_counter_.reset();
+  grandmaster_ = message.grandmaster;
+  server_identity_ = message.source.clock_identity;
+  announce_sequence_id_ = message.sequence_id;
+  arrival_times_[kAnnounceGrant] = arrival.now;
+  return is_usable ? ReplyStatus::kDeferred : ReplyStatus::kUnsynchronized;
+}
+
+ReplyStatus UnicastClient::handle_sync(const PtpMessage& message, const Arrival& arrival) {
+  while (!syncs_.empty() && (syncs_.size() == kMaxSyncCount ||
+                             arrival.now - syncs_.front().first_arrival > kSyncLifetime)) {
+    syncs_.pop_front();
+  }
+  const auto match = std::ranges::find(syncs_, message.sequence_id, &SyncRecord::sequence_id);
+  SyncRecord& sync = match != syncs_.end()
+                         ? *match
+                         : syncs_.emplace_back(SyncRecord{message.sequence_id, arrival.now});
+  const bool is_sync = message.type == PtpMessageType::kSync;
+  if (is_sync ? sync.counter_receive.has_value() : sync.server_transmit.has_value()) {
+    return ReplyStatus::kDuplicate;
+  }
+  sync.correction += get_negative_correction(message);
+  if (is_sync) {
+    sync.counter_receive = arrival.counter_receive;
+    arrival_times_[kSyncGrant] = arrival.now;
+  }
+  if (!is_sync || !message.is_two_step) {
+    sync.server_transmit = message.timestamp;
+  }
+  return ReplyStatus::kDeferred;
+}
+
+ReplyStatus UnicastClient::handle_delay_response(const PtpMessage& message, const Arrival& arrival,
+                                                 PtpActions& actions) {
+  const auto request = std::ranges::find_if(requests_, [&](const DelayRequest& candidate) {
+    return static_cast<std::uint16_t>(candidate.index) == message.sequence_id;
+  });
+  if (message.target != identity_ || request == requests_.end()) {
+    return ReplyStatus::kUnknownOrigin;
+  }
+  const Duration server_receive = message.timestamp - get_negative_correction(message);
+  if (request->server_receive) {
+    if (server_receive != *request->server_receive) {
+      // As in ClientAssociation: a transmit timestamp may be that of a later copy.
+      duplication_end_index_ = request_count_ + ClientAssociation::kDuplicationRequestCount;
+      for (DelayRequest& later : std::ranges::subrange(request, requests_.end())) {
+        if (std::exchange(later.has_transmit_timestamp, false)) {
+          actions.suspect_counter = request->counter_send;
+          completed_index_ = request_count_;
+        }
+      }
+    }
+    return ReplyStatus::kDuplicate;
+  }
+  request->server_receive = server_receive;
+  if (arrival.counter_send && request_count_ >= duplication_end_index_) {
+    request->counter_send = *arrival.counter_send;
+    request->has_transmit_timestamp = true;
+  }
+  arrival_times_[kDelayGrant] = arrival.now;
+  actions.request_index = request->index;
+  return ReplyStatus::kDeferred;
+}
+
+ReplyStatus UnicastClient::complete_exchange(CounterTime now, PtpActions& actions) {
+  if (!grandmaster_ || is_missing(kAnnounceGrant, now) ||
+      !describe_unusable_time(*grandmaster_, settings_.max_clock_class).empty()) {
+    return ReplyStatus::kDeferred;
+  }
+  for (auto request = requests_.rbegin();
+       request != requests_.rend() && request->index > completed_index_ &&
+       now - request->send_time <= grants_[kSyncGrant].get_receipt_timeout();
+       ++request) {
+    const auto sync = std::ranges::find_if(syncs_, [&](const SyncRecord& candidate) {
+      return candidate.server_transmit && candidate.counter_receive >= request->counter_send &&
+             candidate.counter_receive > last_counter_receive_;
+    });
+    if (!request->server_receive || sync == syncs_.end()) {
+      continue;
+    }
+    completed_index_ = request->index;
+    const ReplyStatus status = add_measurement(
+        {.counter_send = request->counter_send,
+         .server_receive = UnixTime{*request->server_receive},
+         .server_transmit = UnixTime{sync->server_transmit.value_or(Duration{}) + sync->correction},
+         .counter_receive = sync->counter_receive.value_or(0),
+         .request_index = request->index},
+        SourceKind::kPtp, *grandmaster_, now - arrival_times_[kAnnounceGrant].value_or(now),
+        actions);
+    if (actions.measurement && !unconfirmed_counter_) {
+      unconfirmed_counter_ = request->counter_send;
+    }
+    return status;
+  }
+  return ReplyStatus::kDeferred;
+}
+
+}  // namespace curlew
