@@ -46,7 +46,7 @@ install(FILES ${CMAKE_CURRENT_BINARY_DIR}/curlew.pc DESTINATION ${CMAKE_INSTALL_
 # Every unit includes the same sandbox.
 file(READ systemd/sandbox.conf sandbox)
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS systemd/sandbox.conf)
-foreach(unit curlewd curlew-metrics curlew-server curlew-wait-sync)
+foreach(unit curlewd curlew-metrics curlew-relay curlew-server curlew-wait-sync)
   configure_file(systemd/${unit}.service.in ${unit}.service @ONLY)
   install(FILES ${CMAKE_CURRENT_BINARY_DIR}/${unit}.service DESTINATION lib/systemd/system)
 endforeach()

@@ -9,6 +9,8 @@
 
 namespace curlew {
 
+class SystemClockMap;
+
 /// Converts recent CLOCK_REALTIME timestamps, such as those of SO_TIMESTAMPING and libpcap, to
 /// bounded times. One thread at a time may use a converter. It holds one file descriptor.
 class CURLEW_EXPORT SystemTimeConverter {
@@ -40,6 +42,10 @@ class CURLEW_EXPORT SystemTimeConverter {
   std::size_t convert_system_times(std::span<const std::int64_t> system_times_ns,
                                    std::span<Stamp> stamps, std::span<ClockStatus> statuses,
                                    std::uint32_t resolution_ns = 1) noexcept;
+
+  /// Internal. Takes a sample, and returns the map that locates earlier timestamps on the counter,
+  /// or nullptr if none can be located. It is valid until the next call on the converter.
+  [[nodiscard, gnu::visibility("hidden")]] const SystemClockMap* update_map() noexcept;
 
  private:
   class Sampler;

@@ -241,6 +241,10 @@ void SystemTimeConverter::declare_max_slew(std::uint32_t max_slew_ppm) noexcept 
   sampler_->declare_max_slew(max_slew_ppm);
 }
 
+const SystemClockMap* SystemTimeConverter::update_map() noexcept {
+  return sampler_ ? sampler_->try_update_map(*clock_) : nullptr;
+}
+
 Reading SystemTimeConverter::convert_system_time(std::int64_t system_time_ns,
                                                  std::uint32_t resolution_ns) noexcept {
   if (const SystemClockMap* map = sampler_->try_update_map(*clock_)) {

@@ -31,7 +31,11 @@ void InterleavedTable::update_transmit_timestamp(NtpTimestamp receive, NtpTimest
   if (Entry* const entry = bucket.find_entry(receive);
       entry != nullptr && entry->receive == receive &&
       entry->error.reference_id == error.reference_id) {
-    *entry = {receive & ~kStoredBit, transmit, error};
+    // A relay converts the kernel's timestamp with a margin, which can exceed the gain.
+    const bool is_earlier =
+        error.reference_id != 0 && static_cast<std::int64_t>(transmit - entry->transmit) < 0;
+    *entry = is_earlier ? Entry{receive & ~kStoredBit, entry->transmit, entry->error}
+                        : Entry{receive & ~kStoredBit, transmit, error};
   }
 }
 

@@ -4,7 +4,6 @@
 #include <chrono>
 
 #include "client/publication.h"
-#include "client/recorded_span.h"
 #include "client/relay_state.h"
 #include "ntp/relay_identity.h"
 
@@ -92,9 +91,15 @@ ReferenceReading make_relay_reading(const Segment& segment, std::uint64_t counte
                                      .is_untraceable = (segment.flags & kUntraceableFlag) != 0})};
 }
 
+ReferenceReading make_relay_reading(const RecordedSpan& span, std::uint64_t counter_key,
+                                    const RelayTiming& timing) {
+  return span.max_evidence == TimeEvidence::kAnswer
+             ? make_relay_reading(span.segment, counter_key, timing)
+             : make_unsynchronized_reading();
+}
+
 ReferenceReading make_relay_reading(const ClockPage& page, const RelayTiming& timing) {
-  const RecordedSpan span = find_recorded_span(page, timing.transmit_counter);
-  return make_relay_reading(span.max_evidence == TimeEvidence::kAnswer ? span.segment : Segment{},
+  return make_relay_reading(find_recorded_span(page, timing.transmit_counter),
                             SharedMemory::load(page.counter_key), timing);
 }
 

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 
+#include "client/recorded_span.h"
 #include "curlew/clock_page.h"
 #include "ntp/server_responder.h"
 
@@ -22,6 +23,11 @@ struct RelayTiming {
 /// value. The reading is unsynchronized if that distance is over 1 ms, if the segment has no answer
 /// or no RelayState, or if a reply would deny a leap second that the daemon has not denied.
 [[nodiscard]] ReferenceReading make_relay_reading(const Segment& segment, std::uint64_t counter_key,
+                                                  const RelayTiming& timing);
+
+/// The same from the span that contains `timing.transmit_counter`.
+[[nodiscard]] ReferenceReading make_relay_reading(const RecordedSpan& span,
+                                                  std::uint64_t counter_key,
                                                   const RelayTiming& timing);
 
 /// The same from the ring of `page`, for a `timing.transmit_counter` that has passed.

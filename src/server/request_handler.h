@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 
+#include "ntp/interleaved_table.h"
 #include "server/reference_clock.h"
 #include "server/server_settings.h"
 
@@ -19,9 +20,15 @@ class RequestHandler {
  public:
   virtual ~RequestHandler() = default;
 
+  /// As ReferenceClock::start_batch().
+  virtual void start_batch() {}
+
   /// Counts the outcome in `statistics`.
   [[nodiscard]] virtual ServerReply answer_request(ByteView request, const RequestTiming& timing,
                                                    ServerStatistics& statistics) = 0;
+
+  /// Reports the kernel's timestamp of a `frame` that ends with a reply which needed one.
+  virtual void record_departure(ByteView /*frame*/, UnixTime /*system_transmit*/) {}
 };
 
 using RequestHandlerFactory = std::function<std::unique_ptr<RequestHandler>()>;
@@ -33,11 +40,14 @@ class NtpRequestHandler final : public RequestHandler {
   NtpRequestHandler(const NtpServerSettings& settings, std::unique_ptr<ReferenceClock> reference,
                     InterleavedTable* interleaved_table);
 
+  void start_batch() override { reference_->start_batch(); }
   ServerReply answer_request(ByteView request, const RequestTiming& timing,
                              ServerStatistics& statistics) override;
+  void record_departure(ByteView frame, UnixTime system_transmit) override;
 
  private:
   std::unique_ptr<ReferenceClock> reference_;
+  InterleavedTable* interleaved_table_;
   ServerResponder responder_;
   NtpPacket reply_;
 };

@@ -48,8 +48,7 @@ Result<std::unique_ptr<NtpServer>> NtpServer::start_workers(
   }
   server->interleaved_table_ = std::move(interleaved_table);
   while (server->workers_.size() < settings.thread_count) {
-    server->workers_.push_back(
-        std::make_unique<ServerWorker>(make_handler(), server->interleaved_table_.get()));
+    server->workers_.push_back(std::make_unique<ServerWorker>(make_handler()));
   }
   for (const SocketAddress& address : settings.listen_addresses) {
     CURLEW_RETURN_IF_ERROR(server->open_sockets(address, settings));

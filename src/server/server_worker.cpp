@@ -11,9 +11,6 @@ namespace {
 
 // Requests carry kernel timestamps, so a large receive batch costs no accuracy.
 constexpr std::size_t kReceiveBatchSize = 64;
-constexpr std::array kReplySizes{kNtpHeaderSize, kNtpHeaderSize + kNtpMacSize,
-                                 kNtpHeaderSize + kFineRootFieldSize,
-                                 kNtpHeaderSize + kFineRootFieldSize + kNtpMacSize};
 
 void add_counts(const ServerStatistics& increment, ServerStatistics& total) {
   total.answered_count += increment.answered_count;
@@ -24,11 +21,8 @@ void add_counts(const ServerStatistics& increment, ServerStatistics& total) {
 
 }  // namespace
 
-ServerWorker::ServerWorker(std::unique_ptr<RequestHandler> handler,
-                           InterleavedTable* interleaved_table)
-    : interleaved_table_(interleaved_table),
-      receive_batch_(kReceiveBatchSize),
-      handler_(std::move(handler)) {}
+ServerWorker::ServerWorker(std::unique_ptr<RequestHandler> handler)
+    : receive_batch_(kReceiveBatchSize), handler_(std::move(handler)) {}
 
 void ServerWorker::add_socket(UdpSocket socket) { sockets_.push_back(std::move(socket)); }
 
@@ -70,15 +64,22 @@ void ServerWorker::add_statistics(ServerStatistics& total) const {
   add_counts(statistics_, total);
 }
 
-void ServerWorker::answer_batch(const UdpSocket& socket) {
+std::shared_ptr<RequestHandler> ServerWorker::start_batch() {
   std::unique_lock lock(mutex_);
-  const std::shared_ptr<RequestHandler> handler = handler_;
+  std::shared_ptr<RequestHandler> handler = handler_;
   lock.unlock();
+  handler->start_batch();
+  return handler;
+}
+
+void ServerWorker::answer_batch(const UdpSocket& socket) {
+  const std::span<const ReceivedDatagram> datagrams = receive_batch_.receive_datagrams(socket);
+  const std::shared_ptr<RequestHandler> handler = start_batch();
   ServerStatistics statistics;
-  for (const ReceivedDatagram& datagram : receive_batch_.receive_datagrams(socket)) {
+  for (const ReceivedDatagram& datagram : datagrams) {
     answer_datagram(*handler, socket, datagram, statistics);
   }
-  lock.lock();
+  const std::scoped_lock lock(mutex_);
   add_counts(statistics, statistics_);
 }
 
@@ -105,15 +106,10 @@ void ServerWorker::answer_datagram(RequestHandler& handler, const UdpSocket& soc
 std::size_t ServerWorker::store_transmit_timestamps(const UdpSocket& socket) {
   const std::span<const ReceivedDatagram> frames =
       receive_batch_.receive_transmit_timestamps(socket);
+  const std::shared_ptr<RequestHandler> handler = start_batch();
   for (const ReceivedDatagram& frame : frames) {
-    // A reply ends its frame, and the lengths of the preceding headers depend on the device. At the
-    // wrong size, the receive field holds other bytes, which match no entry.
-    for (const std::size_t reply_size : kReplySizes) {
-      const auto header = decode_header(frame.bytes.last(std::min(reply_size, frame.bytes.size())));
-      if (header && header->mode == NtpMode::kServer && frame.kernel_time) {
-        interleaved_table_->update_transmit_timestamp(header->receive,
-                                                      to_ntp_timestamp(*frame.kernel_time));
-      }
+    if (frame.kernel_time) {
+      handler->record_departure(frame.bytes, *frame.kernel_time);
     }
   }
   return frames.size();

@@ -3,7 +3,6 @@
 #include <mutex>
 #include <vector>
 
-#include "ntp/interleaved_table.h"
 #include "platform/udp/datagram_batch.h"
 #include "server/request_handler.h"
 #include "server/server_settings.h"
@@ -13,8 +12,7 @@ namespace curlew {
 /// One server thread's sockets and request loop.
 class ServerWorker {
  public:
-  /// `interleaved_table` may be null, and must outlive the worker.
-  ServerWorker(std::unique_ptr<RequestHandler> handler, InterleavedTable* interleaved_table);
+  explicit ServerWorker(std::unique_ptr<RequestHandler> handler);
 
   /// Must not be called while serve_requests() runs.
   void add_socket(UdpSocket socket);
@@ -29,13 +27,14 @@ class ServerWorker {
   void add_statistics(ServerStatistics& total) const;
 
  private:
+  /// Call after receiving a batch. Returns its handler.
+  [[nodiscard]] std::shared_ptr<RequestHandler> start_batch();
   void answer_batch(const UdpSocket& socket);
   void answer_datagram(RequestHandler& handler, const UdpSocket& socket,
                        const ReceivedDatagram& datagram, ServerStatistics& statistics);
   /// Reads one batch, and returns its size.
   std::size_t store_transmit_timestamps(const UdpSocket& socket);
 
-  InterleavedTable* interleaved_table_;
   std::vector<UdpSocket> sockets_;
   ReceiveBatch receive_batch_;
   // In a larger batch, replies would wait after their transmit timestamps are written.

@@ -1,1 +1,1 @@
-curlew_add_test(server_test curlew_server curlew_daemon)
+curlew_add_test(server_test curlew_server curlew_daemon host_test_world)

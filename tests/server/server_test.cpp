@@ -8,6 +8,7 @@
 #include "common/system_clock.h"
 #include "ntp/client_association.h"
 #include "server/server_worker.h"
+#include "server/system_reference.h"
 #include "support/loopback.h"
 
 namespace curlew {
@@ -83,7 +84,8 @@ TEST_F(ServerTest, OneWakeUpReadsMoreTransmitTimestampsThanABatchOfRequests) {
   pollfd entry{.fd = server_socket.get_descriptor()};
   ASSERT_EQ(::poll(&entry, 1, 0), 1);
   InterleavedTable table{256};
-  ServerWorker worker(nullptr, &table);
+  ServerWorker worker(std::make_unique<NtpRequestHandler>(
+      NtpServerSettings{}, std::make_unique<SystemReference>(SystemReferenceSettings{}), &table));
   worker.add_socket(std::move(server_socket));
   // `socket` is readable, so the worker stops after its first wake-up.
   worker.serve_requests(socket.get_descriptor());

@@ -5,26 +5,21 @@
 #include <tuple>
 #include <utility>
 
+#include "apps/curlew-server/served_clock.h"
 #include "apps/curlew-server/server_metrics.h"
 #include "cli/command.h"
-#include "common/duration_text.h"
 #include "common/number_text.h"
 #include "ntp/key_file.h"
 #include "platform/signal_mask.h"
 #include "platform/udp/udp_socket.h"
 #include "server/server.h"
-#include "server/system_reference.h"
 
 namespace curlew {
 namespace {
 
-using namespace std::chrono_literals;
-
 // Four threads answer a burst from 4,000 hosts in a few milliseconds.
 constexpr unsigned kMaxDefaultThreadCount = 4;
 constexpr int kMaxThreadCount = 256;
-// Clients reject a root distance of 16 s or more.
-constexpr Duration kMaxDeclaredError = 15s;
 constexpr std::uint16_t kDefaultMetricsPort = 9824;
 
 struct ServerOptions {
@@ -34,6 +29,8 @@ struct ServerOptions {
   std::optional<std::filesystem::path> key_file;
   SystemReferenceSettings reference;
   int stratum = reference.stratum;
+  std::optional<std::filesystem::path> relay_directory;
+  std::optional<int> max_slew_ppm;
   int dscp = 0;
   std::optional<std::string> metrics_address;
 };
@@ -64,34 +61,18 @@ Result<NtpServerSettings> make_server_settings(const ServerOptions& options) {
   return settings;
 }
 
-Result<SystemReferenceSettings> make_reference_settings(const ServerOptions& options) {
+Result<ServedClock> select_served_clock(const ServerOptions& options) {
+  if (options.relay_directory) {
+    return make_relay_clock({*options.relay_directory, options.max_slew_ppm});
+  }
   SystemReferenceSettings settings = options.reference;
   settings.stratum = static_cast<std::uint8_t>(options.stratum);
-  if (const Duration max_error = settings.declared_max_error.value_or(0ns);
-      max_error < 0ns || max_error > kMaxDeclaredError) {
-    return make_input_error("--max-error must be from 0s to {}, got {}",
-                            format_duration(kMaxDeclaredError), format_duration(max_error));
-  }
-  return settings;
+  return make_system_clock(settings);
 }
 
 /// Ignores errors: after the hangup of a terminal, the server must continue without its log.
 void log_message(std::string_view message) {
   std::fputs(fmt::format("{}\n", message).c_str(), stderr);
-}
-
-constexpr std::string_view kSynchronizedMessage = "the system clock is synchronized";
-
-std::string_view describe_clock_state(const SystemReferenceSettings& settings) {
-  const KernelClockStatus status = read_kernel_clock_status();
-  if (SystemReference(settings, [&] { return status; }).describe_clock().stratum != 0) {
-    return kSynchronizedMessage;
-  }
-  return status.leap == LeapIndicator::kUnsynchronized
-             ? "the kernel reports the system clock as unsynchronized, so clients will reject the "
-               "replies (chronyd needs rtcsync; a test server needs --local)"
-             : "replying as unsynchronized, because the system clock's daemon reports an error of "
-               "zero, as systemd-timesyncd and phc2sys always do; declare a limit with --max-error";
 }
 
 void reload_keys(const ServerOptions& options, const ReferenceClockFactory& make_reference,
@@ -106,8 +87,7 @@ void reload_keys(const ServerOptions& options, const ReferenceClockFactory& make
 
 Result<int> run_server(const ServerOptions& options) {
   CURLEW_ASSIGN_OR_RETURN(const NtpServerSettings settings, make_server_settings(options));
-  CURLEW_ASSIGN_OR_RETURN(const auto reference_settings, make_reference_settings(options));
-  const auto make_reference = [&] { return std::make_unique<SystemReference>(reference_settings); };
+  CURLEW_ASSIGN_OR_RETURN(const ServedClock clock, select_served_clock(options));
   std::optional<SocketAddress> metrics_address;
   if (options.metrics_address) {
     CURLEW_ASSIGN_OR_RETURN(
@@ -119,7 +99,8 @@ Result<int> run_server(const ServerOptions& options) {
   const sigset_t signals = block_signals({SIGINT, SIGTERM, SIGUSR1, SIGHUP});
   std::signal(SIGPIPE, SIG_IGN);
 
-  CURLEW_ASSIGN_OR_RETURN(const auto server, NtpServer::start_serving(settings, make_reference));
+  CURLEW_ASSIGN_OR_RETURN(const auto server,
+                          NtpServer::start_serving(settings, clock.make_reference));
   const auto wait_for_stop = [&](const std::optional<SocketAddress>& bound_metrics_address) {
     for (const SocketAddress& address : server->get_addresses()) {
       fmt::print("listening on {}\n", address.to_string());
@@ -130,16 +111,16 @@ Result<int> run_server(const ServerOptions& options) {
     std::fflush(stdout);
 
     const timespec status_check_interval{.tv_sec = 1};
-    std::string_view logged_state = kSynchronizedMessage;
+    std::optional<std::string> logged_problem;
     int signal_number = 0;
     while (signal_number != SIGINT && signal_number != SIGTERM) {
-      if (const auto state = describe_clock_state(reference_settings);
-          std::exchange(logged_state, state) != state) {
-        log_message(state);
+      if (const auto problem = clock.find_problem();
+          std::exchange(logged_problem, problem) != problem) {
+        log_message(problem.value_or(std::string(clock.synchronized_message)));
       }
       signal_number = sigtimedwait(&signals, nullptr, &status_check_interval);
       if (signal_number == SIGHUP) {
-        reload_keys(options, make_reference, *server);
+        reload_keys(options, clock.make_reference, *server);
       } else if (signal_number > 0) {
         log_message(format_statistics(server->get_statistics()));
       }
@@ -147,7 +128,7 @@ Result<int> run_server(const ServerOptions& options) {
   };
   if (metrics_address) {
     const auto add_metrics = [&](MetricList& list) {
-      add_server_metrics(server->get_statistics(), make_reference()->describe_clock(), list);
+      add_server_metrics(server->get_statistics(), clock.describe_clock(), list);
     };
     CURLEW_RETURN_IF_ERROR(serve_metric_list(add_metrics, *metrics_address, wait_for_stop));
   } else {
@@ -167,12 +148,28 @@ void define_program(Command& program) {
       .set_range(1, kMaxThreadCount);
   program.add_option("--key-file", options.key_file, "AES-CMAC keys in chrony's format")
       .set_value_name("FILE");
-  program.add_option("--stratum", options.stratum, "Advertised stratum").set_range(1, kMaxStratum);
-  program.add_option("--max-error", options.reference.declared_max_error,
-                     "Error limit to advertise while the system clock is regularly updated, in "
-                     "place of the kernel's");
-  program.add_flag("--local", options.reference.is_local_reference,
-                   "Serve the system clock even if it is unsynchronized (for tests and labs)");
+  const Option relay = program
+                           .add_option("--relay", options.relay_directory,
+                                       "Serve the proved time of the curlewd with this runtime "
+                                       "directory and relay = true, in place of the system clock")
+                           .set_value_name("RUNTIME_DIR");
+  program
+      .add_option("--max-slew-ppm", options.max_slew_ppm,
+                  "For a relay: the declared limit on slews of the system clock")
+      .set_range(0, kMaxSlewPpm)
+      .require_option(relay);
+  program.add_option("--stratum", options.stratum, "Advertised stratum")
+      .set_range(1, kMaxStratum)
+      .exclude_option(relay);
+  program
+      .add_option("--max-error", options.reference.declared_max_error,
+                  "Error limit to advertise while the system clock is regularly updated, in "
+                  "place of the kernel's")
+      .exclude_option(relay);
+  program
+      .add_flag("--local", options.reference.is_local_reference,
+                "Serve the system clock even if it is unsynchronized (for tests and labs)")
+      .exclude_option(relay);
   program.add_option("--dscp", options.dscp, "Differentiated services code point of replies")
       .set_range(0, kMaxDscp);
   program
@@ -192,6 +189,7 @@ int main(int argc, char** argv) {
   for (const int signal_number : {SIGINT, SIGTERM}) {
     std::signal(signal_number, [](int) { std::_Exit(curlew::kExitSuccess); });
   }
-  return curlew::run_program("curlew-server", "Serves the system clock over NTPv4.", argc, argv,
-                             curlew::define_program);
+  return curlew::run_program("curlew-server",
+                             "Serves the system clock or the time of curlewd over NTPv4.", argc,
+                             argv, curlew::define_program);
 }

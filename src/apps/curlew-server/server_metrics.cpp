@@ -3,6 +3,8 @@
 #include <array>
 #include <utility>
 
+#include "ntp/relay_identity.h"
+
 namespace curlew {
 namespace {
 
@@ -35,6 +37,11 @@ void add_server_metrics(const ServerStatistics& statistics, const ReferenceReadi
   if (is_synchronized) {
     list.add_sample("ntp_server_root_dispersion_seconds", "The advertised limit on the error.",
                     reading.root_dispersion);
+  }
+  if (const auto relay = decode_relay_identity(reading.stratum, reading.reference_id)) {
+    list.add_sample("ntp_server_relay_declared",
+                    "Whether a relay's root dispersion rests on declarations.",
+                    relay->rests_on_declaration);
   }
   for (const auto& [name, count] : list_counts(statistics)) {
     list.add_sample("ntp_server_packets_total", "Packets by result.", count, {{"result", name}});
