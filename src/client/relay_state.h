@@ -8,8 +8,9 @@
 
 namespace curlew {
 
-/// In Segment::flags: the daemon accepts only original sources, and the segment has a RelayState.
-inline constexpr std::uint32_t kRelayFlag = 8;
+/// In the flags of a segment with answers: the daemon accepts only original sources, and the
+/// segment has a RelayState. In a segment without answers, this bit is kEstimateFlag.
+inline constexpr std::uint32_t kRelayFlag = 4;
 
 /// What a relay's replies need beside the proved interval. It is part of the segment, so that it
 /// changes atomically with the interval and survives the daemon.
@@ -32,10 +33,10 @@ constexpr void store_relay_state(const RelayState& state, Segment& segment) {
   segment.flags |= kRelayFlag;
 }
 
-/// Returns std::nullopt if `segment` is not from a relay's daemon.
+/// Returns std::nullopt if `segment` has no answers or is not from a relay's daemon.
 [[nodiscard]] constexpr std::optional<RelayState> load_relay_state(const Segment& segment) {
   const auto bits = std::bit_cast<std::uint64_t>(segment.rate_ppb);
-  if ((segment.flags & kRelayFlag) == 0 || (bits & 3) == 3) {
+  if (segment.span_ticks == 0 || (segment.flags & kRelayFlag) == 0 || (bits & 3) == 3) {
     return std::nullopt;
   }
   return RelayState{.leap_seconds = static_cast<int>(bits & 3) - 1,

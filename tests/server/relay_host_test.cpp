@@ -51,7 +51,7 @@ TEST_F(RelayHostTest, AnswersInHoldoverUntilTheBoundReachesTheLimit) {
 }
 
 TEST_F(RelayHostTest, PassesOnNoCarriedBound) {
-  settings.use_route_floors = true;
+  settings.route_floors = kCarriedRouteFloors;
   synchronize_host();
   for (TestServer& server : servers) {
     server.forward_delay += 3ms;
