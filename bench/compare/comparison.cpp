@@ -27,6 +27,12 @@ Result<> check_scenario(const sim::Scenario& scenario) {
     return make_input_error("{}: compare cannot give an unmodified chronyd hardware_timestamps",
                             scenario.name);
   }
+  for (const sim::Server& server : scenario.servers) {
+    if (server.kind != sim::SourceKind::kNtp) {
+      return make_input_error(R"({}: compare needs kind = "ntp" for server "{}")", scenario.name,
+                              server.name);
+    }
+  }
   for (const sim::Event& event : scenario.events) {
     if (event.has_kind<sim::Freeze, sim::Suspend, sim::CounterJump, sim::LeapSecond,
                        sim::AdaptiveError>()) {

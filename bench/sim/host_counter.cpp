@@ -31,6 +31,10 @@ const HostCounter::Piece& HostCounter::find_piece(ScenarioTime time) {
     }
     apply_fault(faults_[index]);
   }
+  return find_applied_piece(time);
+}
+
+const HostCounter::Piece& HostCounter::find_applied_piece(ScenarioTime time) const {
   return time >= last_piece_.start
              ? last_piece_
              : *std::prev(std::ranges::upper_bound(earlier_pieces_, time, {}, &Piece::start));

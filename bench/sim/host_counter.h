@@ -20,6 +20,19 @@ class HostCounter {
     return evaluate_piece(get_piece(time), time).count();
   }
 
+  /// Prepares get_history_ticks() for the times up to `time`.
+  void extend_history(ScenarioTime time) {
+    get_piece(time);
+    oscillator_.get_phase(time);
+  }
+
+  /// As get_ticks(), but thread-safe.
+  [[nodiscard]] std::uint64_t get_history_ticks(ScenarioTime time) const {
+    const Piece& piece = find_applied_piece(time);
+    return (piece.is_frozen ? piece.offset : piece.offset + oscillator_.get_history_phase(time))
+        .count();
+  }
+
   Rate get_rate(ScenarioTime time) { return oscillator_.get_rate(time); }
 
   /// Returns when a timer for `ticks` that is set at `now` expires if no fault intervenes.
@@ -48,6 +61,7 @@ class HostCounter {
     return piece.is_frozen ? piece.offset : piece.offset + oscillator_.get_phase(time);
   }
   const Piece& find_piece(ScenarioTime time);
+  [[nodiscard]] const Piece& find_applied_piece(ScenarioTime time) const;
   void apply_fault(const HostFault& fault);
   Duration draw_origin();
 

@@ -27,6 +27,12 @@ class Oscillator {
     return time + round_to_duration(segment.get_phase_error_ns(time));
   }
 
+  /// As get_phase(), for a time that is not after that of an earlier query. Thread-safe.
+  [[nodiscard]] Duration get_history_phase(ScenarioTime time) const {
+    const Segment& segment = segments_[(time - start_time_) / kSegmentLength];
+    return time + round_to_duration(segment.get_phase_error_ns(time));
+  }
+
   /// Returns the instantaneous frequency error.
   Rate get_rate(ScenarioTime time) { return {get_segment(time).get_frequency_error(time) * 1e9}; }
 

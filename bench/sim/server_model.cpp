@@ -4,6 +4,7 @@
 #include <array>
 #include <chrono>
 #include <cstdint>
+#include <utility>
 
 #include "bench/sim/function_tables.h"
 
@@ -31,7 +32,9 @@ ReferenceReading to_reference_reading(const ServerResponse& response) {
                            .transmit = std::max(response.transmit_time, UnixTime{}),
                            .root_dispersion = response.root_dispersion,
                            .leap = static_cast<LeapIndicator>(response.leap_flag),
-                           .has_fine_root_distance = response.has_fine_root_distance};
+                           .stratum = response.stratum,
+                           .has_fine_root_distance = response.has_fine_root_distance,
+                           .reference_id = response.reference_id};
   if (response.kiss_code) {
     constexpr std::array kCodeNames = {"RATE", "DENY", "RSTR"};
     reading.leap = LeapIndicator::kUnsynchronized;
@@ -48,7 +51,8 @@ void record_reply_departure(InterleavedTable& table, ByteView reply, UnixTime de
   }
 }
 
-ServerModel::ServerModel(const Scenario& scenario, std::size_t host_index, std::size_t server_index)
+ServerModel::ServerModel(const Scenario& scenario, std::size_t host_index, std::size_t server_index,
+                         RelayReader read_relay)
     : true_clock_(scenario),
       honest_amplitude_(scenario.servers[server_index].error),
       honest_phase_(Random(scenario.get_world_seed(), RandomStream::kServerPhase,
@@ -60,7 +64,8 @@ ServerModel::ServerModel(const Scenario& scenario, std::size_t host_index, std::
       has_fine_root_distance_(scenario.servers[server_index].fine_root_distance),
       timeline_(scenario,
                 [&](const Event& event) {
-                  return (event.is_lie() || event.has_kind<ServerOutage, ServerHoldover>()) &&
+                  return (event.is_lie() ||
+                          event.has_kind<ServerOutage, ServerHoldover, SourceUnlock>()) &&
                          scenario.is_path_selected(event, host_index, server_index);
                 }),
       random_(scenario.seed, RandomStream::kServerNoise, host_index, server_index),
@@ -71,21 +76,38 @@ ServerModel::ServerModel(const Scenario& scenario, std::size_t host_index, std::
           scenario.servers[server_index].interleaved
               ? std::make_unique<InterleavedTable>(kStoredReplyCount, /*is_shared=*/false)
               : nullptr),
-      responder_({}, interleaved_table_.get()) {}
+      responder_({}, interleaved_table_.get()),
+      read_relay_(std::move(read_relay)) {}
 
-ServerResponse ServerModel::draw_response(TimeSpan service, BoundOffsets host_bound) {
+ServerResponse ServerModel::make_honest_response(TimeSpan service) const {
+  if (read_relay_) {
+    const std::optional<ReferenceReading> reading = read_relay_(service);
+    if (!reading) {
+      return {.is_down = true};
+    }
+    return {.receive_time = reading->receive,
+            .transmit_time = reading->transmit,
+            .root_dispersion = reading->root_dispersion,
+            .leap_flag = static_cast<LeapFlag>(reading->leap),
+            .has_fine_root_distance = reading->has_fine_root_distance,
+            .stratum = reading->stratum,
+            .reference_id = reading->reference_id};
+  }
   const ScenarioTime time = service.start;
-  seek_time(time);
   const Duration error =
       honest_offset_ + evaluate_sine(honest_amplitude_, kHonestErrorPeriod, time + honest_phase_);
-  ServerResponse response{
-      .receive_time = true_clock_.get_time(time) + error,
-      .transmit_time = true_clock_.get_time(service.end) + error,
-      .root_dispersion = honest_dispersion_,
-      .leap_flag = true_clock_.is_leap_pending(time) ? LeapFlag::kInsert : LeapFlag::kNone,
-      .has_fine_root_distance = has_fine_root_distance_};
+  return {.receive_time = true_clock_.get_time(time) + error,
+          .transmit_time = true_clock_.get_time(service.end) + error,
+          .root_dispersion = honest_dispersion_,
+          .leap_flag = true_clock_.is_leap_pending(time) ? LeapFlag::kInsert : LeapFlag::kNone,
+          .has_fine_root_distance = has_fine_root_distance_};
+}
+
+ServerResponse ServerModel::draw_response(TimeSpan service, BoundOffsets host_bound) {
+  seek_time(service.start);
+  ServerResponse response = make_honest_response(service);
   for (const ActiveEvent& active : timeline_.get_active_events()) {
-    apply_event(active, time, host_bound, response);
+    apply_event(active, service.start, host_bound, response);
   }
   return response;
 }
@@ -102,8 +124,15 @@ const NtpPacket* ServerModel::answer_request(ByteView request, TimeSpan service,
   const ReferenceReading reading = to_reference_reading(response);
   const RequestStatus status = responder_.answer_request(request, reading, last_reply_);
   if (status == RequestStatus::kAnsweredAndStored && transmit_latency_ > Duration::zero()) {
-    record_reply_departure(*interleaved_table_, last_reply_.get_bytes(),
-                           reading.transmit + transmit_latency_);
+    ReferenceReading departure = reading;
+    departure.transmit += transmit_latency_;
+    if (read_relay_) {
+      const ScenarioTime time = service.end + transmit_latency_;
+      departure = to_reference_reading(draw_response({service.start, time}, host_bound));
+    }
+    if (const std::optional<NtpHeader> header = decode_header(last_reply_.get_bytes())) {
+      interleaved_table_->update_transmit_timestamp(header->receive, departure);
+    }
   }
   return is_answered(status) ? &last_reply_ : nullptr;
 }
@@ -138,6 +167,9 @@ void ServerModel::apply_event(const ActiveEvent& active, ScenarioTime time, Boun
     response.leap_flag = false_leap->flag;
   } else if (const auto* kiss = std::get_if<KissReply>(&effect)) {
     response.kiss_code = kiss->code;
+  } else if (const auto* unlock = std::get_if<SourceUnlock>(&effect)) {
+    response.is_locked = false;
+    shift = draw_error({.step = unlock->step, .rate_ppm = unlock->rate_ppm}, elapsed);
   } else if (active.event->has_kind<ServerHoldover>()) {
     shift = apply_holdover(*active.event, elapsed, response);
   } else {

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 
@@ -31,6 +33,10 @@ struct ServerResponse {
   /// The server sends its previous reply to this host again.
   bool replays_packet = false;
   std::optional<KissCode> kiss_code;
+  std::uint8_t stratum = ReferenceReading{}.stratum;
+  std::uint32_t reference_id = ReferenceReading{}.reference_id;
+  /// Whether a PTP server or a hardware clock reports that it follows its reference.
+  bool is_locked = true;
 };
 
 /// Returns the input for a ServerResponder. Times before 1970 become 1970.
@@ -43,8 +49,13 @@ void record_reply_departure(InterleavedTable& table, ByteView reply, UnixTime de
 /// One server as one host sees it. Times may come in any order.
 class ServerModel {
  public:
-  /// `server_index` is an index into scenario.servers.
-  ServerModel(const Scenario& scenario, std::size_t host_index, std::size_t server_index);
+  /// Returns the honest reading of a relay, or std::nullopt while its machine is down.
+  using RelayReader = std::function<std::optional<ReferenceReading>(TimeSpan service)>;
+
+  /// `server_index` is an index into scenario.servers. `read_relay` replaces the server's own
+  /// clock.
+  ServerModel(const Scenario& scenario, std::size_t host_index, std::size_t server_index,
+              RelayReader read_relay = {});
 
   /// Whether the response to a request that is dequeued at `time` depends on the host's bound.
   bool is_adaptive(ScenarioTime time) {
@@ -67,6 +78,7 @@ class ServerModel {
     }
   }
   [[nodiscard]] bool has_adaptive_event() const;
+  [[nodiscard]] ServerResponse make_honest_response(TimeSpan service) const;
   void apply_event(const ActiveEvent& active, ScenarioTime time, BoundOffsets host_bound,
                    ServerResponse& response);
   /// Adds to the root dispersion of `response`, and returns the error.
@@ -89,6 +101,7 @@ class ServerModel {
   /// Null for a server without interleaved mode. It holds only this host's replies.
   std::unique_ptr<InterleavedTable> interleaved_table_;
   ServerResponder responder_;
+  RelayReader read_relay_;
 };
 
 }  // namespace curlew::sim

@@ -1,7 +1,6 @@
 #include "bench/simulate/host_network.h"
 
 #include <algorithm>
-#include <chrono>
 #include <utility>
 
 #include "common/prefetch.h"
@@ -9,25 +8,26 @@
 namespace curlew {
 namespace {
 
-/// A packet that takes longer is dropped, which bounds the memory for an overloaded server. It is
-/// the maximum segment lifetime of the Internet protocols.
-constexpr Duration kMaxPacketLifetime = std::chrono::minutes{2};
-
 constexpr auto kGetArrivalTime = [](const IncomingReply& reply) { return reply.arrival.time; };
 
 }  // namespace
 
 HostNetwork::HostNetwork(const sim::Scenario& scenario, std::size_t host_index,
-                         sim::HostCounter& counter, FleetQueues& queues, BoundReader read_bound)
+                         sim::HostCounter& counter, FleetQueues& queues,
+                         const RelayRecordings& relays, BoundReader read_bound)
     : host_index_(host_index),
       counter_(counter),
       queues_(queues),
       read_bound_(std::move(read_bound)) {
   for (const std::size_t index : scenario.get_server_indexes(scenario.get_site_index(host_index))) {
-    paths_.push_back({static_cast<std::uint32_t>(index), scenario.servers[index].service_time,
-                      scenario.servers[index].transmit_latency,
-                      sim::NetworkPath(scenario, host_index, index),
-                      sim::ServerModel(scenario, host_index, index), sim::SourcePorts()});
+    sim::ServerModel::RelayReader read_relay;
+    if (scenario.servers[index].is_relay()) {
+      read_relay = std::bind_front(&RelayRecording::read_reference, &relays.at(index));
+    }
+    paths_.push_back(
+        {static_cast<std::uint32_t>(index), scenario.servers[index].service_time,
+         scenario.servers[index].transmit_latency, sim::NetworkPath(scenario, host_index, index),
+         sim::ServerModel(scenario, host_index, index, std::move(read_relay)), sim::SourcePorts()});
   }
 }
 

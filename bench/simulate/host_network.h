@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <cstddef>
 #include <cstdint>
 #include <functional>
@@ -12,10 +13,15 @@
 #include "bench/sim/server_model.h"
 #include "bench/simulate/fleet_queues.h"
 #include "bench/simulate/nic_timestamper.h"
+#include "bench/simulate/relay_recording.h"
 #include "host/counter_identity.h"
 #include "host/polling/poll_scheduler.h"
 
 namespace curlew {
+
+/// A packet that takes longer is dropped, which bounds the memory for an overloaded server. It is
+/// the maximum segment lifetime of the Internet protocols.
+inline constexpr Duration kMaxPacketLifetime = std::chrono::minutes{2};
 
 struct IncomingReply {
   sim::Arrival arrival;
@@ -44,9 +50,9 @@ class HostNetwork {
  public:
   using BoundReader = std::function<sim::BoundOffsets()>;
 
-  /// `counter` and `queues` must outlive the network. Adaptive liars call `read_bound`.
+  /// `counter`, `queues` and `relays` must outlive the network. Adaptive liars call `read_bound`.
   HostNetwork(const sim::Scenario& scenario, std::size_t host_index, sim::HostCounter& counter,
-              FleetQueues& queues, BoundReader read_bound);
+              FleetQueues& queues, const RelayRecordings& relays, BoundReader read_bound);
 
   /// Starts the plan of the epoch that ends at `epoch_end`, with the requests still in flight.
   void begin_plan(sim::ScenarioTime epoch_end, std::size_t worker_index);

@@ -60,12 +60,12 @@ struct SimulatedHost::Daemon {
 
 SimulatedHost::SimulatedHost(const sim::Scenario& scenario, const RunDescription& run,
                              const SimulationOptions& options, std::size_t host_index,
-                             FleetQueues& queues)
+                             FleetQueues& queues, const RelayRecordings& relays)
     : scenario_(scenario),
       options_(options),
       host_index_(host_index),
       counter_(scenario, host_index),
-      network_(scenario, host_index, counter_, queues, [this] { return read_bound(); }),
+      network_(scenario, host_index, counter_, queues, relays, [this] { return read_bound(); }),
       probe_schedule_(scenario, host_index),
       probe_time_(probe_schedule_.draw_next_time()),
       ground_truth_(scenario, host_index),
@@ -129,6 +129,7 @@ void SimulatedHost::plan_epoch(sim::ScenarioTime epoch_end, std::size_t worker_i
   counter_.discard_history(now_);
   while (next_fault_index_ < faults_.size() && faults_[next_fault_index_].time <= now_) {
     apply_fault(faults_[next_fault_index_++]);
+    report_page();
   }
   network_.begin_plan(epoch_end, worker_index);
   if (!condition_.is_daemon_running()) {
@@ -200,6 +201,7 @@ void SimulatedHost::handle_exchange(const Exchange& exchange) {
 
 void SimulatedHost::handle_publication(const Segment& segment) {
   honest_bound_.handle_publication(to_counter_time(segment.start_counter));
+  report_page();
 }
 
 void SimulatedHost::handle_alarm(const Alarm& alarm) {
@@ -208,6 +210,12 @@ void SimulatedHost::handle_alarm(const Alarm& alarm) {
   }
   if (observer_ != nullptr) {
     observer_->handle_alarm(alarm);
+  }
+}
+
+void SimulatedHost::report_page() {
+  if (observer_ != nullptr) {
+    observer_->handle_page(now_, page_, condition_.are_applications_running());
   }
 }
 
@@ -358,6 +366,7 @@ void SimulatedHost::start_daemon() {
   settings.min_poll_interval = scenario_.min_poll_interval;
   settings.tolerated_liars = scenario_.tolerated_liars;
   settings.route_floors = scenario_.route_floors;
+  settings.is_relay = scenario_.is_relay_fleet();
   const std::size_t site_index = scenario_.get_site_index(host_index_);
   for (const std::size_t index : scenario_.get_server_indexes(site_index)) {
     settings.servers.push_back({.name = scenario_.servers[index].name,

@@ -25,9 +25,10 @@ namespace curlew {
 /// that probes the page. The Host sees only counter values, packets and files.
 class SimulatedHost final : private HostActions {
  public:
-  /// `scenario`, `options` and `queues` must outlive the host.
+  /// `scenario`, `options`, `queues` and `relays` must outlive the host.
   SimulatedHost(const sim::Scenario& scenario, const RunDescription& run,
-                const SimulationOptions& options, std::size_t host_index, FleetQueues& queues);
+                const SimulationOptions& options, std::size_t host_index, FleetQueues& queues,
+                const RelayRecordings& relays);
   ~SimulatedHost() override;
 
   [[nodiscard]] const std::vector<sim::HostFault>& get_faults() const { return faults_; }
@@ -57,6 +58,7 @@ class SimulatedHost final : private HostActions {
   void handle_publication(const Segment& segment) override;
   void handle_alarm(const Alarm& alarm) override;
 
+  void report_page();
   void advance_clock(sim::ScenarioTime time);
   sim::ScenarioTime find_timer_time();
   void receive_reply();

@@ -6,6 +6,8 @@
 #include <memory>
 #include <set>
 
+#include "bench/score/tally_data.h"
+#include "bench/sim/relay_fleet.h"
 #include "bench/sim/scenario_schema.h"
 #include "bench/simulate/fleet_queues.h"
 #include "bench/simulate/scenario_description.h"
@@ -69,7 +71,8 @@ double compute_peak_load(const sim::Scenario& scenario) {
 }
 
 /// Advances all hosts by epochs. Within an epoch they are independent, because the server queues,
-/// which are all that they share, are resolved beforehand from their predicted polls.
+/// which are all that they share, are resolved beforehand from their predicted polls. Relays poll
+/// no host and no relay, so they are a second fleet that runs ahead of this one.
 class SimulatedFleet {
  public:
   SimulatedFleet(const sim::Scenario& scenario, const RunDescription& run,
@@ -83,9 +86,12 @@ class SimulatedFleet {
         pool_(tallies_.size()),
         queues_(scenario, host_range_, tallies_.size()),
         hosts_(host_range_.get_host_count()) {
+    if (scenario.has_relays()) {
+      start_relays(scenario);
+    }
     pool_.run_tasks(hosts_.size(), [&](std::size_t index, std::size_t /*worker_index*/) {
-      hosts_[index] = std::make_unique<SimulatedHost>(scenario, run, options,
-                                                      host_range_.first + index, queues_);
+      hosts_[index] = std::make_unique<SimulatedHost>(
+          scenario, run, options, host_range_.first + index, queues_, relay_recordings_);
     });
     for (const auto& host : hosts_) {
       for (const sim::HostFault& fault : host->get_faults()) {
@@ -124,6 +130,19 @@ class SimulatedFleet {
     });
   }
 
+  /// Records the relays' metrics and their load on the servers. Every range of hosts runs the same
+  /// relays, so only the first range records them.
+  void record_relay_totals() {
+    if (!relays_ || host_range_.first != 0) {
+      return;
+    }
+    for (const auto& [server_index, recording] : relay_recordings_) {
+      recording.record_metrics(tallies_[0]);
+    }
+    accumulators::merge_into(tallies_[0].get_data().server_periods,
+                             relays_->take_observations().get_data().server_periods);
+  }
+
   Tally take_observations() {
     for (std::size_t count = tallies_.size(); count > 1; count -= count / 2) {
       pool_.run_tasks(count / 2, [&](std::size_t index, std::size_t /*worker_index*/) {
@@ -134,8 +153,34 @@ class SimulatedFleet {
   }
 
  private:
+  void start_relays(const sim::Scenario& scenario) {
+    relay_scenario_ = sim::make_relay_fleet(scenario);
+    relay_options_ = {.thread_count = options_.thread_count,
+                      .max_epoch_length = options_.max_epoch_length};
+    for (std::size_t index = 0; index < relay_scenario_.get_host_count(); ++index) {
+      relay_options_.observers[index] =
+          &relay_recordings_
+               .try_emplace(relay_scenario_.hosted_relay_indexes[index], relay_scenario_, index)
+               .first->second;
+    }
+    relays_ = std::make_unique<SimulatedFleet>(
+        relay_scenario_, describe_run(relay_scenario_, "relays"), relay_options_, end_time_);
+  }
+
+  /// Records the relays for as long as a request of epoch_ can be answered.
+  void advance_relays() {
+    const sim::TimeSpan span{epoch_.start, std::min(epoch_.end + kMaxPacketLifetime, end_time_)};
+    relays_->run_until(span.end);
+    for (auto& [server_index, recording] : relay_recordings_) {
+      recording.select_span(span);
+    }
+  }
+
   /// Runs epoch_ and plans the next. The first and the last epoch are empty.
   void run_epoch() {
+    if (relays_) {
+      advance_relays();
+    }
     const sim::TimeSpan next_epoch{epoch_.end, choose_epoch_end(epoch_.end)};
     queues_.begin_epoch(next_epoch);
     pool_.run_tasks(hosts_.size(), [&](std::size_t index, std::size_t worker_index) {
@@ -204,6 +249,11 @@ class SimulatedFleet {
   std::vector<Tally> tallies_;
   WorkerPool pool_;
   FleetQueues queues_;
+  sim::Scenario relay_scenario_;
+  SimulationOptions relay_options_;
+  RelayRecordings relay_recordings_;
+  /// Null without relays.
+  std::unique_ptr<SimulatedFleet> relays_;
   std::vector<std::unique_ptr<SimulatedHost>> hosts_;
   std::set<sim::ScenarioTime> fault_times_{sim::ScenarioTime{}, sim::kNever};
   std::set<sim::ScenarioTime> event_times_{sim::kNever};
@@ -227,6 +277,7 @@ void run_simulation(const sim::Scenario& scenario, const RunDescription& run,
   fleet.run_until(scenario.duration);
   fleet.visit_hosts(
       [](std::size_t /*index*/, SimulatedHost& host, Tally& tally) { host.record_totals(tally); });
+  fleet.record_relay_totals();
   submit_batch(fleet.take_observations());
 }
 

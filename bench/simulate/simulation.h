@@ -11,17 +11,24 @@
 #include "bench/score/score.h"
 #include "bench/sim/scenario.h"
 #include "bench/sim/simulated_disk.h"
+#include "curlew/clock_page.h"
 #include "curlew/reading.h"
 #include "host/host_observer.h"
 #include "host/host_settings.h"
 
 namespace curlew {
 
+/// Counts the probes at which a relay's own reading excluded true time.
+inline constexpr const char* kRelayWrongAnswerMetric = "relay_wrong_answer_count";
+
 /// Receives one host's events in time order, possibly on different threads.
 class SimulationObserver : public HostObserver {
  public:
   /// Reports each scored probe.
   virtual void handle_probe(const Probe& /*probe*/, const Reading& /*reading*/) {}
+  /// Reports each publication, and each fault of the machine.
+  virtual void handle_page(sim::ScenarioTime /*time*/, const ClockPage& /*page*/,
+                           bool /*is_machine_running*/) {}
 };
 
 struct SimulationOptions {
@@ -34,7 +41,7 @@ struct SimulationOptions {
   /// against. See journal/server-queues.md.
   std::optional<Duration> max_epoch_length;
   /// Adjusts a daemon's settings before each start; `boot_index` counts the host's power losses.
-  /// Servers have their scenario names and order. Called concurrently.
+  /// Servers have their scenario names and order. Called concurrently, and not for relays.
   std::function<void(std::size_t host_index, std::size_t boot_index, HostSettings& settings)>
       configure_host;
   /// By host index.
