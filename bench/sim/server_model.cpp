@@ -45,9 +45,10 @@ ReferenceReading to_reference_reading(const ServerResponse& response) {
   return reading;
 }
 
-void record_reply_departure(InterleavedTable& table, ByteView reply, UnixTime departure_time) {
+void record_reply_departure(InterleavedTable& table, ByteView reply,
+                            const ReferenceReading& departure) {
   if (const std::optional<NtpHeader> header = decode_header(reply)) {
-    table.update_transmit_timestamp(header->receive, to_ntp_timestamp(departure_time));
+    table.update_transmit_timestamp(header->receive, departure);
   }
 }
 
@@ -130,9 +131,7 @@ const NtpPacket* ServerModel::answer_request(ByteView request, TimeSpan service,
       const ScenarioTime time = service.end + transmit_latency_;
       departure = to_reference_reading(draw_response({service.start, time}, host_bound));
     }
-    if (const std::optional<NtpHeader> header = decode_header(last_reply_.get_bytes())) {
-      interleaved_table_->update_transmit_timestamp(header->receive, departure);
-    }
+    record_reply_departure(*interleaved_table_, last_reply_.get_bytes(), departure);
   }
   return is_answered(status) ? &last_reply_ : nullptr;
 }

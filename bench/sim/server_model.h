@@ -42,9 +42,14 @@ struct ServerResponse {
 /// Returns the input for a ServerResponder. Times before 1970 become 1970.
 [[nodiscard]] ReferenceReading to_reference_reading(const ServerResponse& response);
 
-/// Stores in `table` that `reply` left at `departure_time`, as the kernel's
-/// transmit timestamp tells a real server.
-void record_reply_departure(InterleavedTable& table, ByteView reply, UnixTime departure_time);
+/// Stores in `table` that `reply` left at `departure.transmit`, as the kernel's transmit timestamp
+/// tells a real server.
+void record_reply_departure(InterleavedTable& table, ByteView reply,
+                            const ReferenceReading& departure);
+inline void record_reply_departure(InterleavedTable& table, ByteView reply,
+                                   UnixTime departure_time) {
+  record_reply_departure(table, reply, ReferenceReading{.transmit = departure_time});
+}
 
 /// One server as one host sees it. Times may come in any order.
 class ServerModel {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <chrono>
 
+#include "bench/sim/relay_fleet.h"
 #include "bench/swarm/condition_generator.h"
 #include "estimator/bound/fault_model.h"
 
@@ -85,6 +86,12 @@ class EventGenerator {
     add_events(0.2, [&] {
       add_host_event(DiskFault{sampler_.draw_enumerator(DiskFaultMode::kStall)}, 30min);
     });
+    if (has_ptp_sources()) {
+      add_events(0.6, [&] {
+        add_path_event(SourceUnlock{draw_signed_duration(0.5, 3us, 37s),
+                                    sampler_.draw_sign(sampler_.draw_magnitude(0.02, 50))});
+      });
+    }
 
     const std::int64_t liar_set_count = std::min<std::int64_t>(
         sampler_.draw_choice({0, 1, 1, 1, 2, 2, 3, 5}), 1 + limits_.end_time / (2 * kLiarSetGap));
@@ -102,6 +109,19 @@ class EventGenerator {
   }
 
  private:
+  [[nodiscard]] bool has_ptp_sources() const {
+    return std::ranges::any_of(scenario_.servers, &Server::needs_max_error);
+  }
+
+  std::vector<std::size_t> draw_relay_subset() {
+    const std::vector<std::size_t> relays = make_relay_fleet(scenario_).hosted_relay_indexes;
+    std::vector<std::size_t> indexes = sampler_.draw_subset(relays.size());
+    for (std::size_t& index : indexes) {
+      index = relays[index];
+    }
+    return indexes;
+  }
+
   void add_events(double probability, const auto& add_one_event) {
     for (std::size_t count =
              sampler_.draw_optional(probability, 1 + sampler_.draw_index(kMaxEventsPerKind));
@@ -144,6 +164,8 @@ class EventGenerator {
     } else if (sampler_.draw_bernoulli(0.15)) {
       const std::size_t first = sampler_.draw_index(scenario_.get_host_count());
       event.hosts = {first, first + sampler_.draw_index(scenario_.get_host_count() - first)};
+    } else if (scenario_.has_relays() && sampler_.draw_bernoulli(0.4)) {
+      event.relay_indexes = draw_relay_subset();
     }
     return events_.emplace_back(event);
   }
@@ -253,6 +275,10 @@ class EventGenerator {
   }
 
   Effect draw_lie() {
+    if (has_ptp_sources() && sampler_.draw_bernoulli(0.15)) {
+      // TAI in place of UTC, or the reverse.
+      return ServerError{.step = sampler_.draw_sign<Duration>(37s)};
+    }
     if (sampler_.draw_bernoulli(0.5)) {
       return draw_server_error();
     }
@@ -297,6 +323,17 @@ class EventGenerator {
   std::vector<Event> events_;
 };
 
+bool tolerates_liars(const Scenario& scenario, const std::vector<std::size_t>& liars) {
+  for (std::size_t site_index = 0; site_index < scenario.sites.size(); ++site_index) {
+    const std::size_t liar_count = std::ranges::count_if(
+        liars, [&](std::size_t index) { return scenario.servers[index].serves_site(site_index); });
+    if (liar_count > scenario.get_liar_limit(site_index)) {
+      return false;
+    }
+  }
+  return true;
+}
+
 }  // namespace
 
 std::vector<std::size_t> draw_liars(ParameterSampler& sampler, const Scenario& scenario,
@@ -306,14 +343,9 @@ std::vector<std::size_t> draw_liars(ParameterSampler& sampler, const Scenario& s
       continue;
     }
     liars.push_back(candidate);
-    for (std::size_t site_index = 0; site_index < scenario.sites.size(); ++site_index) {
-      const std::size_t liar_count = std::ranges::count_if(liars, [&](std::size_t index) {
-        return scenario.servers[index].serves_site(site_index);
-      });
-      if (liar_count > scenario.get_liar_limit(site_index)) {
-        liars.pop_back();
-        break;
-      }
+    if (!tolerates_liars(scenario, liars) ||
+        (scenario.has_relays() && !tolerates_liars(make_relay_fleet(scenario), liars))) {
+      liars.pop_back();
     }
   }
   return liars;

@@ -15,7 +15,8 @@ struct FaultLimits {
   std::vector<std::size_t> permanent_liars;
 };
 
-/// Extends `liars` to a maximal set of servers of which no site polls more than it tolerates.
+/// Extends `liars` to a maximal set of servers of which no host or relay polls more than it
+/// tolerates.
 [[nodiscard]] std::vector<std::size_t> draw_liars(ParameterSampler& sampler,
                                                   const sim::Scenario& scenario,
                                                   std::vector<std::size_t> liars = {});

@@ -25,11 +25,11 @@ constexpr std::size_t kSimpleSiteCount = 3;
 /// Gaussian terms of the frequency must fit into the envelope with this many standard deviations.
 constexpr double kDeviationCount = 7;
 
-void draw_schedule(ParameterSampler& sampler, sim::Scenario& scenario) {
+void draw_schedule(ParameterSampler& sampler, int length_divisor, sim::Scenario& scenario) {
   // The long runs reach stale disks and the full length of the baseline.
   const Duration duration = sampler.draw_bernoulli(0.03) ? sampler.draw_magnitude(2h, 8h)
                                                          : sampler.draw_magnitude(20min, 90min);
-  scenario.duration = std::chrono::round<std::chrono::minutes>(duration);
+  scenario.duration = std::chrono::round<std::chrono::minutes>(duration / length_divisor);
   // A false leap flag matters only at the end of a month.
   constexpr UnixTime kMonthEnd = std::chrono::sys_days{2027y / 7 / 1};
   constexpr UnixTime kEraRollover = std::chrono::sys_days{2036y / 2 / 7} + 6h + 28min + 16s;
@@ -220,11 +220,13 @@ std::vector<std::size_t> draw_false_declarations(ParameterSampler& sampler,
   return liars;
 }
 
-void draw_general_scenario(ParameterSampler& sampler, bool is_declared,
+void draw_general_scenario(ParameterSampler& sampler, bool is_declared, NearSources sources,
                            GeneratedScenario& generated) {
   sim::Scenario& scenario = generated.scenario;
-  draw_schedule(sampler, scenario);
+  // Each relay costs as much as a host.
+  draw_schedule(sampler, sources.has_relays ? 2 : 1, scenario);
   draw_servers(sampler, scenario);
+  draw_near_sources(sampler, sources, scenario);
   draw_host_settings(sampler, scenario);
   for (std::size_t index = 0; index < scenario.sites.size(); ++index) {
     for (std::size_t other_index = index; other_index < scenario.sites.size(); ++other_index) {
@@ -302,7 +304,8 @@ void draw_opposite_ramps_scenario(ParameterSampler& sampler, sim::Scenario& scen
 }  // namespace
 
 GeneratedScenario generate_scenario(std::uint64_t seed, std::size_t scenario_index,
-                                    std::size_t host_count, std::optional<double> declared_share) {
+                                    std::size_t host_count, std::optional<double> declared_share,
+                                    NearSources sources) {
   ParameterSampler sampler(seed, sim::RandomStream::kSwarm, scenario_index);
   GeneratedScenario generated{.scenario = {.name = fmt::format("swarm-{}-{}", seed, scenario_index),
                                            .seed = sampler.draw_index(INT32_MAX)}};
@@ -311,23 +314,28 @@ GeneratedScenario generate_scenario(std::uint64_t seed, std::size_t scenario_ind
       !declared_share && share > 0) {
     declared_share = share;
   }
-  if (sampler.draw_bernoulli(0.15)) {
+  const bool has_only_ntp = sources == NearSources{};
+  if (has_only_ntp && sampler.draw_bernoulli(0.15)) {
     generated.family = ScenarioFamily::kRecovery;
     draw_sites(sampler, kSimpleSiteCount, host_count, scenario);
     draw_recovery_scenario(sampler, scenario);
-  } else if (sampler.draw_bernoulli(0.02) && !declared_share) {
+  } else if (has_only_ntp && sampler.draw_bernoulli(0.02) && !declared_share) {
     generated.family = ScenarioFamily::kOppositeRamps;
     draw_sites(sampler, kSimpleSiteCount, host_count, scenario);
     draw_opposite_ramps_scenario(sampler, scenario);
   } else {
     draw_sites(sampler, 1 + sampler.draw_index(std::min(kMaxSiteCount, host_count)), host_count,
                scenario);
-    draw_general_scenario(sampler, declared_share.has_value(), generated);
+    draw_general_scenario(sampler, declared_share.has_value(), sources, generated);
   }
   draw_deployment(sampler, scenario);
   if (declared_share) {
     declare_true_delays(*declared_share, scenario);
   }
+  if (sources.has_relays) {
+    draw_relay_settings(sampler, scenario);
+  }
+  remove_ineffective_selectors(scenario);
   return generated;
 }
 

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "bench/sim/scenario.h"
+#include "bench/swarm/source_generator.h"
 
 namespace curlew {
 
@@ -29,9 +30,11 @@ struct GeneratedScenario {
 /// inside the fault model: no host has more than f liars in any liar window, false declarations
 /// included, and every oscillator stays in the default envelope. With `declared_share`, each link
 /// declares that share of its delay, or its lowest delay if that is less. Without it, some
-/// scenarios draw a share.
+/// scenarios draw a share. With near `sources`, the family is kGeneral, and the fault model also
+/// holds for each relay.
 [[nodiscard]] GeneratedScenario generate_scenario(std::uint64_t seed, std::size_t scenario_index,
                                                   std::size_t host_count,
-                                                  std::optional<double> declared_share = {});
+                                                  std::optional<double> declared_share = {},
+                                                  NearSources sources = {});
 
 }  // namespace curlew

@@ -43,6 +43,7 @@ class Shrinker {
         scenario.min_poll_interval.reset();
       });
       try_edit([](Scenario& scenario) { scenario.hardware_timestamps = false; });
+      try_edit([](Scenario& scenario) { scenario.relays.hardware_timestamps = false; });
       try_edit([](Scenario& scenario) {
         for (sim::Server& server : scenario.servers) {
           server.interleaved = false;

@@ -30,6 +30,13 @@ constexpr std::array<CoverageCheck, 3> kCoverageChecks{
      {"rate", "rate bounds", &Score::worst_host_rate_coverage},
      {"wide_coverage", "wide intervals", &Score::worst_host_wide_coverage}}};
 
+constexpr std::string_view kRelayViolation = "relay_coverage";
+
+std::int64_t count_wrong_relay_answers(const Score& score) {
+  const auto metric = score.metrics.find(kRelayWrongAnswerMetric);
+  return metric == score.metrics.end() ? 0 : metric->second;
+}
+
 struct Outcome {
   Score score;
   std::vector<std::string_view> violations;
@@ -45,6 +52,10 @@ Outcome run_scenario(const sim::Scenario& scenario, ScenarioFamily family,
     const auto promise = std::ranges::find(outcome.score.promises, name, &PromiseVerdict::name);
     if (promise != outcome.score.promises.end()) {
       causes.push_back(fmt::format("{}: {}", name, promise->evidence));
+    } else if (name == kRelayViolation) {
+      causes.push_back(
+          fmt::format("{}: {} of the relays excluded true time", name,
+                      format_count(count_wrong_relay_answers(outcome.score), "reading")));
     } else {
       const auto* const check = std::ranges::find(kCoverageChecks, name, &CoverageCheck::name);
       causes.push_back(fmt::format("{}: {} of the worst host's {} held", name,
@@ -93,8 +104,9 @@ class Swarm {
 
  private:
   [[nodiscard]] GeneratedScenario make_scenario(std::size_t scenario_index) const {
-    GeneratedScenario generated = generate_scenario(options_.seed, scenario_index,
-                                                    options_.host_count, options_.declared_share);
+    GeneratedScenario generated =
+        generate_scenario(options_.seed, scenario_index, options_.host_count,
+                          options_.declared_share, options_.sources);
     generated.scenario.route_floors = options_.route_floors;
     return generated;
   }
@@ -188,6 +200,9 @@ std::vector<std::string_view> list_violations(const Score& score) {
     if ((score.*check.coverage).value_or(1) < 1) {
       violations.push_back(check.name);
     }
+  }
+  if (count_wrong_relay_answers(score) > 0) {
+    violations.push_back(kRelayViolation);
   }
   return violations;
 }

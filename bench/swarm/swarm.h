@@ -11,6 +11,7 @@
 
 #include "bench/score/score.h"
 #include "bench/simulate/simulation.h"
+#include "bench/swarm/source_generator.h"
 #include "common/result.h"
 #include "estimator/route_floors.h"
 
@@ -23,6 +24,7 @@ struct SwarmOptions {
   std::size_t host_count = 16;
   std::optional<double> declared_share;
   RouteFloors route_floors;
+  NearSources sources;
   std::optional<std::size_t> thread_count;
   /// Shrinking costs some tens of runs, so only this many failures, the first ones, are shrunk.
   std::size_t max_shrink_count = 20;
@@ -56,7 +58,8 @@ struct SwarmReport {
 };
 
 /// Returns the names of the broken promises, then "coverage" if any answer excludes true time,
-/// "rate" if any excludes the true rate, and "wide_coverage" if a wide interval excludes true time.
+/// "rate" if any excludes the true rate, "wide_coverage" if a wide interval excludes true time, and
+/// "relay_coverage" if a relay's reading does.
 [[nodiscard]] std::vector<std::string_view> list_violations(const Score& score);
 
 /// Runs random scenarios, and writes each one with a violation to a file. Fails if it cannot.

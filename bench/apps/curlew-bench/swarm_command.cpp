@@ -88,6 +88,9 @@ void add_swarm_command(Command& program) {
       .set_range(1, kMaxSwarmHostCount);
   command.add_option("--output-dir", swarm.output_directory, "Directory for failing scenarios");
   command.add_option("--max-shrinks", swarm.max_shrink_count, "Number of failures to shrink");
+  command.add_flag("--relays", swarm.sources.has_relays, "Give each scenario relays");
+  command.add_flag("--ptp", swarm.sources.has_ptp_sources,
+                   "Turn some servers of each scenario into PTP servers and hardware clocks");
   add_declare_option(command, swarm.declared_share);
   add_route_floors_options(command, swarm.route_floors);
   add_estimator_option(command, options.estimator_name);
