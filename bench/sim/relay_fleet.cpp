@@ -22,6 +22,14 @@ Scenario make_relay_fleet(const Scenario& scenario) {
     }
   }
   for (Server& server : fleet.servers) {
+    for (std::size_t site_index = 0; site_index < fleet.sites.size(); ++site_index) {
+      if (server.serves_site(site_index)) {
+        server.background_site_indexes.push_back(site_index);
+      }
+    }
+    if (!server.relay_client_site_indexes.empty()) {
+      server.client_site_indexes = server.relay_client_site_indexes;
+    }
     if (server.is_relay()) {
       server.kind = SourceKind::kNtp;
       server.polled_by = Pollers::kRelays;

@@ -82,6 +82,10 @@ struct Server {
   std::string network;
   SourceKind kind = SourceKind::kNtp;
   Pollers polled_by = Pollers::kAll;
+  /// Replaces `client_site_indexes` for the relays, unless it is empty.
+  std::vector<std::size_t> relay_client_site_indexes;
+  /// Only in a relay fleet: the sites whose hosts load the server.
+  std::vector<std::size_t> background_site_indexes;
   /// What the hosts configure for a PTP server or a hardware clock.
   std::optional<Duration> max_error;
 

@@ -112,6 +112,7 @@ void visit_fields(auto& visitor, Server& server) {
   visitor.visit_choice("kind", server.kind, {"ntp", "relay", "ptp", "phc"});
   if (!server.is_relay()) {
     visitor.visit_choice("polled_by", server.polled_by, {"all", "hosts", "relays"});
+    visitor.visit_sites("relay_clients", server.relay_client_site_indexes, 0, kMaxSiteCount);
     visitor.visit_duration("error", server.error, 0s, 10s);
     visitor.visit_duration("offset", server.offset, -10s, 10s);
   }

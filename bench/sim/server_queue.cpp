@@ -1,5 +1,6 @@
 #include "bench/sim/server_queue.h"
 
+#include <algorithm>
 #include <chrono>
 #include <cmath>
 #include <functional>
@@ -118,7 +119,7 @@ void ServerQueue::count_background_hosts() {
   lockstep_groups_.clear();
   std::size_t first_host_index = 0;
   for (std::size_t site_index = 0; site_index < scenario_->sites.size(); ++site_index) {
-    if (server_->serves_site(site_index)) {
+    if (scenario_->is_relay_fleet() ? std::ranges::count(server_->background_site_indexes, site_index) > 0 : server_->serves_site(site_index)) {
       count_site_hosts(site_index, first_host_index);
     }
     first_host_index += scenario_->sites[site_index].host_count;
@@ -128,10 +129,7 @@ void ServerQueue::count_background_hosts() {
 void ServerQueue::count_site_hosts(std::size_t site_index, std::size_t first_host_index) {
   const std::vector<ActiveEvent>& active_events = lockstep_timeline_.get_active_events();
   const Site& site = scenario_->sites[site_index];
-  // The background of a relay fleet is the hosts, which do not poll the relays' own servers.
-  const bool has_background = !scenario_->is_relay_fleet() || server_->polled_by == Pollers::kAll;
-  const double background_count =
-      has_background ? static_cast<double>(site.background_host_count) : 0;
+  const auto background_count = static_cast<double>(site.background_host_count);
   std::vector<double> host_counts(active_events.size() + 1);
   if (site.host_count == 0) {
     host_counts[find_group_index(active_events, [&](const Event& event) {
