@@ -70,6 +70,8 @@ void visit_fields(auto& visitor, Scenario& scenario) {
 }
 
 void visit_fields(auto& visitor, RelaySettings& settings) {
+  visitor.visit_duration("poll_interval", settings.poll_interval, kMinPollInterval,
+                         kMaxPollInterval);
   visitor.visit_integer("tolerated_liars", settings.tolerated_liars, 0,
                         get_tolerated_liar_count(kMaxServerCount));
   visitor.visit_integer("dscp", settings.dscp, 0, kMaxDscp);

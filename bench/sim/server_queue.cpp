@@ -119,7 +119,9 @@ void ServerQueue::count_background_hosts() {
   lockstep_groups_.clear();
   std::size_t first_host_index = 0;
   for (std::size_t site_index = 0; site_index < scenario_->sites.size(); ++site_index) {
-    if (scenario_->is_relay_fleet() ? std::ranges::count(server_->background_site_indexes, site_index) > 0 : server_->serves_site(site_index)) {
+    if (scenario_->is_relay_fleet()
+            ? std::ranges::count(server_->background_site_indexes, site_index) > 0
+            : server_->serves_site(site_index)) {
       count_site_hosts(site_index, first_host_index);
     }
     first_host_index += scenario_->sites[site_index].host_count;

@@ -49,6 +49,8 @@ constexpr double kMaxUnlimitedPeakLoad = 0.5;
 
 /// With fewer, synchronization costs more than the thread gains.
 constexpr std::size_t kMinHostsPerThread = 8;
+/// Relays usually poll several times as often.
+constexpr std::size_t kMinRelaysPerThread = 2;
 
 constexpr int kBatchCount = 16;
 
@@ -80,8 +82,10 @@ class SimulatedFleet {
       : options_(options),
         end_time_(end_time),
         host_range_(options.hosts.value_or(sim::HostRange{0, scenario.get_host_count() - 1})),
-        tallies_(std::clamp<std::size_t>(host_range_.get_host_count() / kMinHostsPerThread, 1,
-                                         options.thread_count.value_or(count_available_cores())),
+        tallies_(std::clamp<std::size_t>(
+                     host_range_.get_host_count() /
+                         (scenario.is_relay_fleet() ? kMinRelaysPerThread : kMinHostsPerThread),
+                     1, options.thread_count.value_or(count_available_cores())),
                  Tally(run)),
         pool_(tallies_.size()),
         queues_(scenario, host_range_, tallies_.size()),

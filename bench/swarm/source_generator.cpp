@@ -63,6 +63,10 @@ void draw_relay_settings(ParameterSampler& sampler, sim::Scenario& scenario) {
   scenario.relays = {
       .dscp = scenario.dscp,
       .hardware_timestamps = scenario.hardware_timestamps || sampler.draw_bernoulli(0.3)};
+  if (sampler.draw_bernoulli(0.05)) {
+    scenario.relays.poll_interval =
+        sampler.draw_choice({125, 250, 4000}) * std::chrono::milliseconds{1};
+  }
   if (sampler.draw_bernoulli(0.3)) {
     scenario.priority_dscp = scenario.relays.dscp = scenario.priority_dscp.value_or(kRelayDscp);
   }

@@ -7,6 +7,7 @@
 
 #include "bench/sim/liar_counter.h"
 #include "bench/sim/oscillator.h"
+#include "bench/sim/relay_fleet.h"
 #include "bench/sim/scenario_file.h"
 #include "estimator/bound/fault_model.h"
 
@@ -65,6 +66,44 @@ TEST(ScenarioGeneratorTest, KeepsLiarsAndFalseDeclarationsWithinToleranceInEvery
   }
   EXPECT_GT(changed_liar_count, 1000);
   EXPECT_GT(false_declaration_count, 10);
+}
+
+TEST(ScenarioGeneratorTest, KeepsHostsAndRelaysInsideFaultModelWithNearSources) {
+  std::set<sim::SourceKind> source_kinds;
+  std::set<std::string_view> relay_faults;
+  std::size_t unlock_count = 0;
+  for (std::size_t index = 0; index < 300; ++index) {
+    const sim::Scenario scenario =
+        generate_scenario(7, index, 3, {}, {index % 3 != 0, index % 3 != 1}).scenario;
+    const std::string text = sim::format_scenario(scenario);
+    const Result<sim::Scenario> copy = sim::parse_scenario(text, scenario.name);
+    ASSERT_TRUE(copy) << copy.error().message;
+    ASSERT_EQ(sim::format_scenario(*copy), text);
+    for (const sim::Server& server : scenario.servers) {
+      source_kinds.insert(server.kind);
+    }
+    for (const sim::Event& event : scenario.events) {
+      unlock_count += event.has_kind<sim::SourceUnlock>() ? 1 : 0;
+      if (!event.relay_indexes.empty()) {
+        relay_faults.insert(sim::get_kind_name(event));
+      }
+    }
+    for (const sim::Scenario& tier :
+         {scenario, scenario.has_relays() ? sim::make_relay_fleet(scenario) : sim::Scenario{}}) {
+      for (std::size_t host_index = 0; host_index < tier.get_host_count(); ++host_index) {
+        const sim::LiarCounter counter(tier, host_index);
+        const std::size_t limit = tier.get_liar_limit(tier.get_site_index(host_index));
+        for (std::size_t vote_index = 0; vote_index < counter.get_vote_count(); ++vote_index) {
+          for (const sim::TimeSpan lie : counter.get_lies(vote_index)) {
+            ASSERT_LE(counter.count_liars(lie.start, kLiarWindow), limit) << scenario.name;
+          }
+        }
+      }
+    }
+  }
+  EXPECT_EQ(source_kinds.size(), 4);
+  EXPECT_GT(unlock_count, 50);
+  EXPECT_THAT(relay_faults, testing::IsSupersetOf({"restart", "pause", "loss", "route_change"}));
 }
 
 TEST(ScenarioGeneratorTest, KeepsExtremeOscillatorInEnvelope) {
