@@ -22,7 +22,7 @@ std::string format_configuration(const sim::Scenario& scenario,
   std::ostringstream text;
   text << "state_dir = " << absolute(environment.get_state_directory())
        << "\nruntime_dir = " << absolute(environment.runtime_directory)
-       << "\ncounter = \"monotonic_raw\"\nlog_level = \"warn\"\nhistory.enabled = false\n";
+       << "\ncounter = \"monotonic_raw\"\nlog_level = \"warn\"\n";
   const auto write_duration = [&text](std::string_view key, Duration value) {
     text << key << " = " << std::quoted(format_duration(value)) << '\n';
   };

@@ -3,13 +3,17 @@
 #include <fcntl.h>
 
 #include <bit>
+#include <csignal>
+#include <thread>
 
 #include "bench/emulation/fault_injection.h"
 #include "bench/live/daemon_launch.h"
 #include "bench/live/host_disk.h"
 #include "bench/live/scored_host.h"
 #include "bench/process/scratch_directory.h"
+#include "bench/score/refinement_scorer.h"
 #include "daemon/status_file.h"
+#include "history/history_reader.h"
 #include "host/counter_identification.h"
 
 namespace curlew {
@@ -33,7 +37,22 @@ class LiveHost final : public ScoredHost {
         environment_(std::move(environment)),
         machine_(machine),
         state_(std::move(state)),
-        disk_random_(context.plan.scenario.seed, sim::RandomStream::kDisk, index) {}
+        disk_random_(context.plan.scenario.seed, sim::RandomStream::kDisk, index),
+        refinement_scorer_(static_cast<std::uint32_t>(index)) {}
+
+  /// An orderly stop writes the last seconds of the history.
+  void stop_task() override {
+    daemon.send_signal(condition.is_daemon_running() && !condition.disk_mode ? SIGTERM : SIGKILL);
+    stop_deadline_ = context.plan.clock.read_time() + std::chrono::seconds{2};
+  }
+
+  void finish_task() override {
+    while (daemon.get_process_id() && daemon.check_running() &&
+           context.plan.clock.read_time() < stop_deadline_) {
+      std::this_thread::sleep_for(std::chrono::milliseconds{1});
+    }
+    score_history();
+  }
 
  private:
   Result<> start_host() override {
@@ -62,6 +81,7 @@ class LiveHost final : public ScoredHost {
       case kPowerLoss:
         machine_.stop_applications();
         kill_daemon();
+        score_history();
         return reset_memory(fault.time);
       case kStart:
         CURLEW_RETURN_IF_ERROR(restart_daemon(fault, previous.is_powered_off));
@@ -76,6 +96,7 @@ class LiveHost final : public ScoredHost {
         signal_daemon_condition();
         break;
       case kCounterJump:  // The counter table has it.
+        score_history();
         break;
     }
     update_applications(fault.time);
@@ -94,7 +115,30 @@ class LiveHost final : public ScoredHost {
     Probe probe = ground_truth.make_probe(answer->reading, answer->time,
                                           clock->get_counter().get_rate(answer->time));
     probe.estimate = observe_estimate(answer->recorded);
+    probe_counter_ = answer->reading.counter;
     return probe;
+  }
+
+  void record_scheduled_probe(const Probe& probe, Tally& tally) override {
+    refinement_scorer_.record_probe(probe, probe_counter_, tally);
+  }
+
+  /// Refines the waiting probes with the blocks on the disk that no earlier call has read.
+  void score_history() {
+    const std::filesystem::path directory = environment_.get_state_directory();
+    Tally tally(context.plan.description);
+    std::size_t block_count = 0;
+    // Without a history, the probes keep their served intervals.
+    static_cast<void>(
+        merge_history_files(list_host_files({&directory, 1}).value_or(std::vector<HistoryFile>()),
+                            [&](const StoredBlock& stored) {
+                              if (++block_count > scored_block_count_) {
+                                refinement_scorer_.add_block(stored.block, tally);
+                              }
+                            }));
+    scored_block_count_ = block_count;
+    refinement_scorer_.flush_probes(tally);
+    context.update_tally([&](Tally& total) { total.merge_from(tally); });
   }
 
   /// An application keeps its Clock across a crash of the daemon.
@@ -157,6 +201,8 @@ class LiveHost final : public ScoredHost {
   Result<> restart_daemon(const sim::HostFault& fault, bool is_reboot) {
     const bool is_disk_kept = fault.disk == sim::DiskState::kKept;
     if (!is_disk_kept) {
+      score_history();
+      scored_block_count_ = 0;
       const std::filesystem::path directory = environment_.get_state_directory();
       CURLEW_RETURN_IF_ERROR(write_disk_image(
           directory, sim::replace_disk_image(read_disk_image(directory), fault,
@@ -196,6 +242,10 @@ class LiveHost final : public ScoredHost {
   /// Open while the daemon is loaded and waits for its start.
   FileDescriptor configuration_pipe_;
   bool is_load_unchecked_ = false;
+  RefinementScorer refinement_scorer_;
+  CounterTicks probe_counter_ = 0;
+  std::size_t scored_block_count_ = 0;
+  sim::ScenarioTime stop_deadline_{};
 };
 
 }  // namespace

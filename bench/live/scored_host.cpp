@@ -115,6 +115,7 @@ Result<> ScoredHost::run_probe(bool is_scheduled) {
   context.update_tally([&](Tally& tally) {
     if (is_scheduled) {
       scorer.record_probe(*probe, tally);
+      record_scheduled_probe(*probe, tally);
     } else {
       scorer.record_unscored_probe(*probe, tally);
     }

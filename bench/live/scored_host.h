@@ -22,7 +22,7 @@ class ScoredHost : public ScheduledTask {
  public:
   [[nodiscard]] sim::ScenarioTime get_next_time() const final;
   [[nodiscard]] Result<> run_step() final;
-  void stop_task() final;
+  void stop_task() override;
 
  protected:
   ScoredHost(RunContext& run_context, std::size_t index);
@@ -39,6 +39,9 @@ class ScoredHost : public ScheduledTask {
 
   /// Returns std::nullopt if no application could ask.
   [[nodiscard]] virtual Result<std::optional<Probe>> take_probe() = 0;
+
+  /// Follows each take_probe() whose result is a scheduled probe.
+  virtual void record_scheduled_probe(const Probe& /*probe*/, Tally& /*tally*/) {}
 
   /// Sends SIGCONT or SIGSTOP, as `condition` requires.
   void signal_daemon_condition() const;

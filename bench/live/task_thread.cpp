@@ -61,6 +61,9 @@ std::jthread start_task_thread(RunContext& context, TaskList tasks) {
         for (const std::unique_ptr<ScheduledTask>& task : tasks) {
           task->stop_task();
         }
+        for (const std::unique_ptr<ScheduledTask>& task : tasks) {
+          task->finish_task();
+        }
         tasks.clear();
       });
 }

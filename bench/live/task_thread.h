@@ -22,6 +22,9 @@ class ScheduledTask {
 
   /// Called on all tasks of a thread before any is destroyed, so that processes exit in parallel.
   virtual void stop_task() {}
+
+  /// Called after stop_task() of all tasks of the thread.
+  virtual void finish_task() {}
 };
 
 using TaskList = std::vector<std::unique_ptr<ScheduledTask>>;

@@ -42,15 +42,17 @@ std::string format_hosts_csv(const ScoredRun& run) {
   const RunDescription& description = run.score.run;
   std::string text =
       "host,site,within_target,availability,coverage,rate_coverage,max_error_us,"
-      "backward_step_count,recorded_within_target,wide_coverage\n";
+      "backward_step_count,recorded_within_target,wide_coverage,refined_within_target,refined_"
+      "coverage\n";
   for (const HostSummary& host : summarize_hosts(run.tally)) {
     const SiteDescription& site = description.sites[find_site_index(description, host.host_index)];
-    text += fmt::format("{},{},{},{},{},{},{},{},{},{}\n", host.host_index,
-                        format_text_field(site.name), format_number(host.within_target),
-                        format_number(host.availability), format_number(host.coverage),
-                        format_number(host.rate_coverage), format_number(host.max_error_us),
-                        host.backward_step_count, format_number(host.recorded_within_target),
-                        format_number(host.wide_coverage));
+    text += fmt::format(
+        "{},{},{},{},{},{},{},{},{},{},{},{}\n", host.host_index, format_text_field(site.name),
+        format_number(host.within_target), format_number(host.availability),
+        format_number(host.coverage), format_number(host.rate_coverage),
+        format_number(host.max_error_us), host.backward_step_count,
+        format_number(host.recorded_within_target), format_number(host.wide_coverage),
+        format_number(host.refined_within_target), format_number(host.refined_coverage));
   }
   return text;
 }

@@ -58,19 +58,19 @@ Json tabulate_sites(const Score& score) {
   std::vector<Row> rows;
   for (const SiteDescription& site : score.run.sites) {
     const ProbeSummary& probes = score.sites[rows.size()];
-    rows.push_back({site.name, format_count(site.host_count), format_share(probes.within_target),
-                    format_share(probes.recorded_within_target),
-                    format_share(probes.bound_within_target), format_share(probes.availability),
-                    format_share(probes.coverage),
-                    format_quantile(probes.error_us, &Quantiles::p999),
-                    format_quantile(probes.error_us, &Quantiles::max),
-                    format_quantile(probes.bound_us, &Quantiles::p99),
-                    format_quantile(probes.rate_error_ppb, &Quantiles::p99)});
+    rows.push_back(
+        {site.name, format_count(site.host_count), format_share(probes.within_target),
+         format_share(probes.recorded_within_target), format_share(probes.bound_within_target),
+         format_share(probes.refined_within_target), format_share(probes.availability),
+         format_share(probes.coverage), format_quantile(probes.error_us, &Quantiles::p999),
+         format_quantile(probes.error_us, &Quantiles::max),
+         format_quantile(probes.bound_us, &Quantiles::p99),
+         format_quantile(probes.rate_error_ppb, &Quantiles::p99)});
   }
-  return make_table(
-      {"Site", "Hosts", "Within 50 us", "Recorded within 50 us", "Bound within 50 us", "Answered",
-       "Coverage", "Error p99.9, us", "Largest error, us", "Bound p99, us", "Rate error p99, ppb"},
-      rows);
+  return make_table({"Site", "Hosts", "Within 50 us", "Recorded within 50 us", "Bound within 50 us",
+                     "Refined within 50 us", "Answered", "Coverage", "Error p99.9, us",
+                     "Largest error, us", "Bound p99, us", "Rate error p99, ppb"},
+                    rows);
 }
 
 Json convert_hosts(const RunDescription& run, std::span<const HostSummary> hosts) {

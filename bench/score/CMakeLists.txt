@@ -1,1 +1,1 @@
-curlew_add_library(curlew_score curlew_common nlohmann_json::nlohmann_json)
+curlew_add_library(curlew_score curlew_history nlohmann_json::nlohmann_json)

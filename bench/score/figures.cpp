@@ -112,12 +112,18 @@ std::vector<ScoreFigure> list_figures(const Score& score) {
       {"Wide coverage, worst host", describe_share(score.worst_host_wide_coverage),
        "Wide coverage is the share of the intervals recorded for unanswered probes that hold true "
        "time."},
+      {"Refined coverage, worst host", describe_share(score.worst_host_refined_coverage),
+       "Refined coverage is the share of the intervals that hold true time after later proofs in "
+       "the history have narrowed them."},
       {"Rate coverage, worst host", describe_share(score.worst_host_rate_coverage),
        "Rate coverage is the share of rate bounds that hold the counter's true frequency error."},
       {"Bound within 50 us", describe_share(fleet.bound_within_target),
        "Share of all probes answered with a bound of at most 50 us."},
       {"Proved within 50 us", describe_share(fleet.proved_within_target),
        "Share of all probes answered with such a bound that is not route-compensated."},
+      {"Refined within 50 us", describe_share(fleet.refined_within_target),
+       "Share of all probes answered with a time that the history, with its later proofs, shows to "
+       "be within 50 us."},
       {"Bound within 100 us", describe_share(fleet.bound_within_100us),
        "Share of all probes answered with a bound of at most 100 us."},
       {"Route-compensated answers", describe_share(fleet.route_compensated_share),

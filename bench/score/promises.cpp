@@ -38,6 +38,10 @@ BoundChecks get_recorded_checks(const TallyData& data, std::size_t host_index) {
   return checks;
 }
 
+bool breaks_refined_bound(const accumulators::RefinementCell& refinements) {
+  return exceeds_miss_limit(refinements.uncovered_count, refinements.interval_count);
+}
+
 PromiseVerdict make_broken_verdict(std::string_view name, const std::vector<std::string>& causes) {
   return {name, PromiseStatus::kBroken, fmt::to_string(fmt::join(causes, "; "))};
 }
@@ -101,6 +105,13 @@ PromiseVerdict evaluate_bound(const TallyData& data) {
           fmt::format("{} of {} on host {} exclude true time",
                       format_count(checks.uncovered_count.value),
                       format_count(checks.answer_count.value, "recorded interval"), host_index)};
+    }
+    if (const auto& cell = data.host_refinements.read_cell(host_index);
+        breaks_refined_bound(cell)) {
+      return {probes.name, PromiseStatus::kBroken,
+              fmt::format("{} of {} on host {} exclude true time",
+                          format_count(cell.uncovered_count.value),
+                          format_count(cell.interval_count.value, "refined interval"), host_index)};
     }
   }
   if (const auto records = merge_all_cells(data.host_records);
@@ -220,7 +231,8 @@ std::vector<BrokenPromise> list_broken_promises(const TallyData& data, std::size
   const HostViolations& violations = data.host_violations.read_cell(host_index);
   std::vector<BrokenPromise> promises;
   if (breaks_bound(host.probes) || breaks_bound(host.stamps) || breaks_rate_bound(host) ||
-      breaks_bound(get_recorded_checks(data, host_index))) {
+      breaks_bound(get_recorded_checks(data, host_index)) ||
+      breaks_refined_bound(data.host_refinements.read_cell(host_index))) {
     promises.push_back({"bound", violations.bound});
   }
   if (breaks_bound(host.liar_probes) ||

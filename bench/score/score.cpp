@@ -26,7 +26,8 @@ void keep_lower_share(Share& lowest, Share candidate) {
 
 ProbeSummary summarize_probes(const HostCell& hosts, const TallyData::SiteHistograms& histograms,
                               const accumulators::ProofCell& proofs,
-                              const accumulators::RecordCell& records) {
+                              const accumulators::RecordCell& records,
+                              const accumulators::RefinementCell& refinements) {
   const accumulators::Sum probe_count = hosts.probes.request_count;
   return {
       .probe_count = probe_count.value,
@@ -35,12 +36,16 @@ ProbeSummary summarize_probes(const HostCell& hosts, const TallyData::SiteHistog
       .bound_within_target = compute_ratio(hosts.bound_within_target_count, probe_count),
       .bound_within_100us = compute_ratio(proofs.bound_within_100us_count, proofs.probe_count),
       .proved_within_target = compute_ratio(proofs.proved_within_target_count, proofs.probe_count),
+      .refined_within_target =
+          compute_ratio(refinements.within_target_count, refinements.probe_count),
       .route_compensated_share = compute_ratio(proofs.route_compensated_count, proofs.probe_count),
       .availability = compute_ratio(hosts.probes.answer_count, probe_count),
       .coverage = compute_coverage(hosts.probes),
       .rate_coverage = compute_coverage(hosts.rate_uncovered_count, hosts.rate_bound_count),
       .wide_interval_count = records.wide_interval_count.value,
       .wide_coverage = compute_coverage(records),
+      .refined_interval_count = refinements.interval_count.value,
+      .refined_coverage = compute_coverage(refinements.uncovered_count, refinements.interval_count),
       .error_us = compute_quantiles(histograms.error_ns, kNanosecondsPerMicrosecond),
       .bound_us = compute_quantiles(histograms.bound_ns, kNanosecondsPerMicrosecond),
       .rate_error_ppb = compute_quantiles(histograms.rate_error_ppt, kPptPerPpb),
@@ -51,7 +56,7 @@ void summarize_fleet_and_sites(const TallyData& data, Score& score) {
   const HostCell fleet = merge_all_cells(data.hosts);
   score.fleet =
       summarize_probes(fleet, merge_all_cells(data.sites), merge_all_cells(data.site_proofs),
-                       merge_all_cells(data.host_records));
+                       merge_all_cells(data.host_records), merge_all_cells(data.host_refinements));
   score.backward_step_count = fleet.backward_step_count.value;
   score.oversized_bound_count = fleet.probes.oversized_count.value;
   score.checked_stamp_count = fleet.stamps.answer_count.value;
@@ -61,7 +66,8 @@ void summarize_fleet_and_sites(const TallyData& data, Score& score) {
     score.sites.push_back(summarize_probes(
         merge_cells(data.hosts, first_host_index, site.host_count),
         data.sites.read_cell(score.sites.size()), data.site_proofs.read_cell(score.sites.size()),
-        merge_cells(data.host_records, first_host_index, site.host_count)));
+        merge_cells(data.host_records, first_host_index, site.host_count),
+        merge_cells(data.host_refinements, first_host_index, site.host_count)));
     first_host_index += site.host_count;
   }
 }
@@ -73,6 +79,7 @@ void find_worst_hosts(const Tally& tally, Score& score) {
     keep_lower_share(score.worst_host_coverage, host.coverage);
     keep_lower_share(score.worst_host_rate_coverage, host.rate_coverage);
     keep_lower_share(score.worst_host_wide_coverage, host.wide_coverage);
+    keep_lower_share(score.worst_host_refined_coverage, host.refined_coverage);
   }
   for (const HostCell& host : tally.get_data().hosts.get_stored_cells()) {
     keep_lower_share(score.worst_host_stamp_coverage, compute_coverage(host.stamps));
@@ -88,6 +95,7 @@ void find_worst_hosts(const Tally& tally, Score& score) {
       std::ranges::find(hosts, score.worst_host_coverage, &HostSummary::coverage),
       std::ranges::find(hosts, score.worst_host_rate_coverage, &HostSummary::rate_coverage),
       std::ranges::find(hosts, score.worst_host_wide_coverage, &HostSummary::wide_coverage),
+      std::ranges::find(hosts, score.worst_host_refined_coverage, &HostSummary::refined_coverage),
       std::ranges::find(hosts, score.worst_host_stamp_coverage, [&](const HostSummary& host) {
         return compute_coverage(tally.get_data().hosts.read_cell(host.host_index).stamps);
       })};
@@ -185,7 +193,8 @@ std::vector<HostSummary> summarize_hosts(const Tally& tally) {
   for (std::uint32_t host_index = 0; host_index < data.layout.host_count; ++host_index) {
     const HostCell& host = data.hosts.read_cell(host_index);
     if (const ProbeSummary probes =
-            summarize_probes(host, {}, {}, data.host_records.read_cell(host_index));
+            summarize_probes(host, {}, {}, data.host_records.read_cell(host_index),
+                             data.host_refinements.read_cell(host_index));
         probes.probe_count > 0) {
       hosts.push_back({.host_index = host_index,
                        .within_target = probes.within_target,
@@ -194,6 +203,8 @@ std::vector<HostSummary> summarize_hosts(const Tally& tally) {
                        .rate_coverage = probes.rate_coverage,
                        .recorded_within_target = probes.recorded_within_target,
                        .wide_coverage = probes.wide_coverage,
+                       .refined_within_target = probes.refined_within_target,
+                       .refined_coverage = probes.refined_coverage,
                        .max_error_us = convert_to_microseconds(host.max_error_ns),
                        .backward_step_count = host.backward_step_count.value});
       accumulators::TimeRange times;

@@ -34,12 +34,15 @@ struct ProbeSummary {
   Share bound_within_target;
   Share bound_within_100us;
   Share proved_within_target;
+  Share refined_within_target;
   Share route_compensated_share;
   Share availability;
   Share coverage;
   Share rate_coverage;
   std::int64_t wide_interval_count = 0;
   Share wide_coverage;
+  std::int64_t refined_interval_count = 0;
+  Share refined_coverage;
   Quantiles error_us;
   Quantiles bound_us;
   Quantiles rate_error_ppb;
@@ -54,6 +57,8 @@ struct HostSummary {
   Share rate_coverage;
   Share recorded_within_target;
   Share wide_coverage;
+  Share refined_within_target;
+  Share refined_coverage;
   std::optional<double> max_error_us;
   std::int64_t backward_step_count = 0;
   std::vector<std::string_view> broken_promises;
@@ -117,6 +122,7 @@ struct Score {
   Share worst_host_coverage;
   Share worst_host_rate_coverage;
   Share worst_host_wide_coverage;
+  Share worst_host_refined_coverage;
   Quantiles fleet_spread_us;
   std::int64_t backward_step_count = 0;
   std::int64_t oversized_bound_count = 0;

@@ -131,6 +131,21 @@ struct RecordCell {
   }
 };
 
+/// What the history proves about probes afterward.
+struct RefinementCell {
+  Sum probe_count;
+  /// Answers whose refined, proved bound is within the target.
+  Sum within_target_count;
+  /// Refined intervals of any width, and those that exclude true time.
+  Sum interval_count;
+  Sum uncovered_count;
+
+  static auto tie_fields(auto& self) {
+    return std::tie(self.probe_count, self.within_target_count, self.interval_count,
+                    self.uncovered_count);
+  }
+};
+
 /// The probes of several hosts in a span of time. The errors are signed.
 struct SpanCell {
   Sum probe_count;
@@ -264,8 +279,13 @@ struct TallyData {
   Array<accumulators::PeriodBounds> period_bounds{layout.grid.get_period_count()};
   Array<accumulators::RecordCell> host_records{layout.host_count};
   Array<accumulators::RecordCell> period_records{layout.grid.get_period_count()};
+  Array<accumulators::RefinementCell> host_refinements{layout.host_count};
 
   static auto tie_fields(auto& self) {
+    return std::tuple_cat(tie_version_3_fields(self), std::tie(self.host_refinements));
+  }
+
+  static auto tie_version_3_fields(auto& self) {
     return std::tuple_cat(tie_version_2_fields(self),
                           std::tie(self.host_records, self.period_records));
   }

@@ -3,11 +3,13 @@
 #include <algorithm>
 #include <chrono>
 
+#include "bench/simulate/scenario_description.h"
 #include "client/page_reader.h"
 #include "client/page_writer.h"
 #include "client/recorded_span.h"
 #include "common/min_max.h"
 #include "common/prefetch.h"
+#include "history/history_recorder.h"
 #include "host/calibration_store.h"
 #include "host/save_scheduler.h"
 
@@ -32,8 +34,9 @@ CounterTime to_counter_time(CounterTicks counter) { return CounterTime{Duration{
 }  // namespace
 
 struct SimulatedHost::Daemon {
-  Daemon(SimulatedHost& machine, const HostSettings& settings)
-      : store(machine.disk_),
+  Daemon(SimulatedHost& machine, HostSettings host_settings)
+      : settings(std::move(host_settings)),
+        store(machine.disk_),
         page_writer(machine.page_, {}, [&machine] { return machine.now_counter_; }),
         nonce_source(settings.seed),
         host(settings, store.load_calibrations(), page_writer, nonce_source, machine,
@@ -43,9 +46,12 @@ struct SimulatedHost::Daemon {
     }
   }
 
+  HostSettings settings;
   CalibrationStore store;
   PageWriter page_writer;
   SeededNonceSource nonce_source;
+  /// Starts shortly before the end of the warmup.
+  std::optional<HistoryRecorder> recorder;
   Host host;
   std::unique_ptr<NicTimestamper> nic;
   /// The last result of get_next_timer(), and when the counter reaches it.
@@ -75,6 +81,9 @@ SimulatedHost::SimulatedHost(const sim::Scenario& scenario, const RunDescription
       disk_random_(scenario.seed, sim::RandomStream::kDisk, host_index) {
   if (options.observers.contains(host_index)) {
     observer_ = options.observers.at(host_index);
+  }
+  if (run.estimator == kProductionEstimatorName) {
+    refinement_scorer_.emplace(static_cast<std::uint32_t>(host_index));
   }
   advance_clock(now_);
   start_daemon();
@@ -151,6 +160,11 @@ void SimulatedHost::plan_epoch(sim::ScenarioTime epoch_end, std::size_t worker_i
 }
 
 void SimulatedHost::record_totals(Tally& tally) {
+  tally_ = &tally;
+  update_history(true);
+  if (refinement_scorer_) {
+    refinement_scorer_->flush_probes(tally);
+  }
   stop_daemon();
   traffic_.path_count = static_cast<std::int64_t>(network_.get_path_count());
   traffic_.elapsed = now_;
@@ -202,11 +216,21 @@ void SimulatedHost::handle_exchange(const Exchange& exchange) {
 void SimulatedHost::handle_publication(const Segment& segment) {
   honest_bound_.handle_publication(to_counter_time(segment.start_counter));
   report_page();
+  update_history(false);
+}
+
+void SimulatedHost::handle_withdrawal() {
+  if (daemon_ && daemon_->recorder) {
+    daemon_->recorder->record_withdrawal(now_counter_);
+  }
 }
 
 void SimulatedHost::handle_alarm(const Alarm& alarm) {
   if (alarm.is_active) {
     tally_->record_alarm(std::string(get_name(alarm.kind)));
+  }
+  if (daemon_ && daemon_->recorder) {
+    daemon_->recorder->record_alarm(alarm, now_counter_);
   }
   if (observer_ != nullptr) {
     observer_->handle_alarm(alarm);
@@ -282,6 +306,25 @@ void SimulatedHost::complete_save() {
   }
 }
 
+/// Records and flushes as curlewd does, so a power loss takes the blocks that it would take there.
+void SimulatedHost::update_history(bool is_last) {
+  if (!daemon_ || !refinement_scorer_ || now_ < scenario_.warmup - kRefinementHorizon) {
+    return;
+  }
+  std::optional<HistoryRecorder>& recorder = daemon_->recorder;
+  if (!recorder) {
+    recorder.emplace(page_, daemon_->settings, "");
+  }
+  recorder->record_page(now_counter_);
+  if (is_last || recorder->is_flush_due(now_counter_)) {
+    recorder->take_blocks(now_counter_, {}, [this](const HistoryBlock& block) {
+      if (!disk_.has_fault()) {
+        refinement_scorer_->add_block(block, *tally_);
+      }
+    });
+  }
+}
+
 void SimulatedHost::take_probe(bool is_scored) {
   if (!condition_.are_applications_running()) {
     return;
@@ -299,6 +342,12 @@ void SimulatedHost::take_probe(bool is_scored) {
     probe.estimate = observe_estimate(find_recorded_time(page_, now_counter_));
   }
   scorer_.record_probe(probe, *tally_);
+  if (refinement_scorer_) {
+    refinement_scorer_->record_probe(probe, now_counter_, *tally_);
+  }
+  if (condition_.is_daemon_running()) {
+    update_history(false);
+  }
   if (observer_ != nullptr) {
     observer_->handle_probe(probe, reading);
   }
@@ -338,6 +387,9 @@ void SimulatedHost::apply_fault(const sim::HostFault& fault) {
       stop_daemon();
       disk_.lose_power();
       page_ = {};
+      if (refinement_scorer_) {
+        refinement_scorer_->flush_probes(*tally_);
+      }
       break;
     case kStart:
       restart_daemon(fault, was_powered_off);
@@ -386,7 +438,8 @@ void SimulatedHost::start_daemon() {
                                    const EstimatorSettings& estimator_settings) {
     return honest_bound_.observe_estimator(make_estimator(estimator_settings), estimator_settings);
   };
-  daemon_ = std::make_unique<Daemon>(*this, settings);
+  daemon_ = std::make_unique<Daemon>(*this, std::move(settings));
+  update_history(false);
 }
 
 void SimulatedHost::restart_daemon(const sim::HostFault& fault, bool is_reboot) {

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "bench/score/host_scorer.h"
+#include "bench/score/refinement_scorer.h"
 #include "bench/sim/host_condition.h"
 #include "bench/sim/host_counter.h"
 #include "bench/sim/probe_schedule.h"
@@ -56,6 +57,7 @@ class SimulatedHost final : private HostActions {
   [[nodiscard]] bool needs_save_contents() const override;
   void handle_exchange(const Exchange& exchange) override;
   void handle_publication(const Segment& segment) override;
+  void handle_withdrawal() override;
   void handle_alarm(const Alarm& alarm) override;
 
   void report_page();
@@ -64,6 +66,7 @@ class SimulatedHost final : private HostActions {
   void receive_reply();
   void deliver_reply(const IncomingReply& reply, CounterTicks receive_counter);
   void complete_save();
+  void update_history(bool is_last);
   void take_probe(bool is_scored);
   void take_resync_probe();
   Probe read_page(Reading& reading);
@@ -96,6 +99,8 @@ class SimulatedHost final : private HostActions {
   GroundTruth ground_truth_;
   HonestBound honest_bound_;
   HostScorer scorer_;
+  /// Unset for a reference estimator, whose bounds are no proofs.
+  std::optional<RefinementScorer> refinement_scorer_;
   ObservedTraffic traffic_;
   std::optional<ObservedCalibration> last_saved_;
 

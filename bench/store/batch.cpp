@@ -19,6 +19,7 @@ constexpr Duration kMaxDuration = std::chrono::years{2};
 /// A tally of version 1 has no tag. It starts with a host index, which is below kMaxHostCount.
 constexpr std::uint64_t kTallyVersion2Tag = (std::uint64_t{1} << 32) + 2;
 constexpr std::uint64_t kTallyVersion3Tag = kTallyVersion2Tag + 1;
+constexpr std::uint64_t kTallyVersion4Tag = kTallyVersion2Tag + 2;
 
 Bytes encode_fields(const auto&... fields) {
   Bytes payload;
@@ -71,7 +72,7 @@ Bytes encode_shard_header(const ShardHeader& header) {
 }
 
 Bytes encode_tally(const Tally& tally) {
-  return encode_fields(kTallyVersion3Tag, tally.get_data());
+  return encode_fields(kTallyVersion4Tag, tally.get_data());
 }
 
 Bytes encode_wall_time(Duration wall_time) { return encode_fields(wall_time); }
@@ -94,8 +95,10 @@ std::optional<Tally> decode_tally(ByteView payload, const RunDescription& run) {
   const auto decode_tagged = [&](auto&... fields) { return decode_untagged(tag, fields...); };
   TallyData& data = tally.get_data();
   bool is_valid = false;
-  if (tag == kTallyVersion3Tag) {
+  if (tag == kTallyVersion4Tag) {
     is_valid = decode_tagged(data);
+  } else if (tag == kTallyVersion3Tag) {
+    is_valid = std::apply(decode_tagged, TallyData::tie_version_3_fields(data));
   } else if (tag == kTallyVersion2Tag) {
     is_valid = std::apply(decode_tagged, TallyData::tie_version_2_fields(data));
   } else {

@@ -25,10 +25,11 @@ struct CoverageCheck {
   Share Score::*coverage;
 };
 
-constexpr std::array<CoverageCheck, 3> kCoverageChecks{
+constexpr std::array<CoverageCheck, 4> kCoverageChecks{
     {{"coverage", "bounds", &Score::worst_host_coverage},
      {"rate", "rate bounds", &Score::worst_host_rate_coverage},
-     {"wide_coverage", "wide intervals", &Score::worst_host_wide_coverage}}};
+     {"wide_coverage", "wide intervals", &Score::worst_host_wide_coverage},
+     {"refined_coverage", "refined intervals", &Score::worst_host_refined_coverage}}};
 
 constexpr std::string_view kRelayViolation = "relay_coverage";
 
@@ -129,6 +130,9 @@ class Swarm {
     report_.wide_interval_count += score.fleet.wide_interval_count;
     report_.worst_host_wide_coverage =
         std::min(report_.worst_host_wide_coverage, score.worst_host_wide_coverage.value_or(1));
+    report_.refined_interval_count += score.fleet.refined_interval_count;
+    report_.worst_host_refined_coverage = std::min(report_.worst_host_refined_coverage,
+                                                   score.worst_host_refined_coverage.value_or(1));
     if (!violations.empty()) {
       report_.failures.push_back(
           {scenario_index, violations, evidence, write_scenario(generated, evidence)});

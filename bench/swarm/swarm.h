@@ -52,14 +52,16 @@ struct SwarmReport {
   double worst_host_rate_coverage = 1;
   std::int64_t wide_interval_count = 0;
   double worst_host_wide_coverage = 1;
+  std::int64_t refined_interval_count = 0;
+  double worst_host_refined_coverage = 1;
   double mean_availability = 0;
   double mean_within_target = 0;
   double mean_recorded_within_target = 0;
 };
 
 /// Returns the names of the broken promises, then "coverage" if any answer excludes true time,
-/// "rate" if any excludes the true rate, "wide_coverage" if a wide interval excludes true time, and
-/// "relay_coverage" if a relay's reading does.
+/// "rate" if any excludes the true rate, "wide_coverage" or "refined_coverage" if such an interval
+/// excludes true time, and "relay_coverage" if a relay's reading does.
 [[nodiscard]] std::vector<std::string_view> list_violations(const Score& score);
 
 /// Runs random scenarios, and writes each one with a violation to a file. Fails if it cannot.

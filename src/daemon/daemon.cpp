@@ -172,6 +172,12 @@ void Daemon::handle_undeclared_bound(const std::optional<UndeclaredBound>& bound
   }
 }
 
+void Daemon::handle_withdrawal() {
+  for (const auto& output : outputs_) {
+    output->handle_withdrawal();
+  }
+}
+
 void Daemon::handle_alarm(const Alarm& alarm) {
   log_alarm(alarm, log_);
   next_status_time_ = {};

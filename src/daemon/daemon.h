@@ -58,6 +58,7 @@ class Daemon final : private HostActions {
   void handle_publication(const Segment& segment) override;
   [[nodiscard]] bool needs_undeclared_bound() const override;
   void handle_undeclared_bound(const std::optional<UndeclaredBound>& bound) override;
+  void handle_withdrawal() override;
   void handle_alarm(const Alarm& alarm) override;
 
   [[nodiscard]] HostSettings make_host_settings() const;

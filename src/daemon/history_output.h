@@ -26,6 +26,7 @@ class HistoryOutput final : public Output {
   void handle_undeclared_bound(const std::optional<UndeclaredBound>& bound) override {
     recorder_.record_undeclared_bound(bound, counter_.read_ticks());
   }
+  void handle_withdrawal() override { recorder_.record_withdrawal(counter_.read_ticks()); }
   void handle_alarm(const Alarm& alarm) override;
   void handle_status(const HostStatus& status, CounterTicks now) override;
   /// The periodic samples miss a step that is undone within a second.

@@ -11,7 +11,7 @@ namespace curlew {
 namespace {
 
 constexpr std::array<std::uint8_t, 8> kMagic = {'C', 'U', 'R', 'L', 'E', 'W', 'H', 'B'};
-constexpr std::uint32_t kVersion = 5;
+constexpr std::uint32_t kVersion = 6;
 
 template <typename Element>
 void write_list(ByteWriter& writer, const std::vector<Element>& list, const auto& write_element) {
@@ -172,6 +172,14 @@ void visit_version_5_fields(MaybeConst<HistoryBlock> auto& block, auto visitor) 
   visitor(block.is_freeze_detectable);
 }
 
+void visit_fields(MaybeConst<CounterRange> auto& range, auto& visitor) {
+  visitor(range.earliest, range.latest);
+}
+
+void visit_version_6_fields(MaybeConst<HistoryBlock> auto& block, auto visitor) {
+  visitor(block.withdrawals);
+}
+
 Bytes encode_payload(const HistoryBlock& block) {
   Bytes payload;
   ByteWriter writer(payload);
@@ -204,6 +212,7 @@ Bytes encode_payload(const HistoryBlock& block) {
   visit_version_3_fields(block, FieldEncoder{writer});
   write_version_4_fields(writer, block);
   visit_version_5_fields(block, FieldEncoder<Version5Format>{writer});
+  visit_version_6_fields(block, FieldEncoder<Version5Format>{writer});
   FieldEncoder{writer}(block.is_continued);
   return payload;
 }
@@ -271,6 +280,10 @@ std::size_t get_block_size(ByteView bytes) {
   block.is_freeze_detectable.reset();
   if (version >= 5) {
     visit_version_5_fields(block, FieldDecoder<Version5Format>{payload_reader});
+  }
+  block.withdrawals.reset();
+  if (version >= 6) {
+    visit_version_6_fields(block, FieldDecoder<Version5Format>{payload_reader});
   }
   block.is_continued = false;
   if (version >= 4) {

@@ -151,6 +151,9 @@ struct HistoryBlock {
   bool is_continued = false;
   /// False on a virtual machine that can be frozen without notice; from version 5.
   std::optional<bool> is_freeze_detectable;
+  /// From the first to the last time in the block at which the host invalidated published proofs,
+  /// or zeros if it did not. Unset before version 6.
+  std::optional<CounterRange> withdrawals;
 
   [[nodiscard]] CounterRunKey get_run_key() const {
     return {counter_identity.boot_id, counter_identity.source_name, run_id};

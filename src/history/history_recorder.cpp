@@ -41,7 +41,8 @@ HistoryRecorder::HistoryRecorder(const ClockPage& page, const HostSettings& sett
       block_{.counter_identity = settings.counter_identity,
              .host_name = std::move(host_name),
              .is_continued = true,
-             .is_freeze_detectable = settings.freeze_detection != FreezeDetection::kNone},
+             .is_freeze_detectable = settings.freeze_detection != FreezeDetection::kNone,
+             .withdrawals = CounterRange{}},
       last_flush_counter_(page.publish_counter) {
   block_.counter_identity.machine_id = get_history_machine_id(settings.counter_identity.machine_id);
   start_run();
@@ -105,6 +106,12 @@ void HistoryRecorder::record_alarm(const Alarm& alarm, CounterTicks now) {
   block_.alarms.push_back({now, alarm});
 }
 
+void HistoryRecorder::record_withdrawal(CounterTicks now) {
+  record_page(now);
+  const CounterRange earlier = block_.withdrawals.value_or(CounterRange{});
+  block_.withdrawals = {earlier.latest != 0 ? earlier.earliest : now, now};
+}
+
 bool HistoryRecorder::is_flush_due(CounterTicks now, Duration max_call_interval) const {
   const auto interval_ticks = static_cast<CounterTicks>(
       to_seconds(kFlushInterval - max_call_interval) * static_cast<double>(page_.ticks_per_second));
@@ -113,17 +120,23 @@ bool HistoryRecorder::is_flush_due(CounterTicks now, Duration max_call_interval)
 }
 
 Bytes HistoryRecorder::take_blocks(CounterTicks now, UnixTime system_time) {
+  Bytes bytes;
+  take_blocks(now, system_time,
+              [&bytes](const HistoryBlock& block) { append_history_block(block, bytes); });
+  return bytes;
+}
+
+void HistoryRecorder::take_blocks(CounterTicks now, UnixTime system_time,
+                                  const BlockHandler& handle_block) {
   record_page(now);
   close_block();
   last_flush_counter_ = now;
-  Bytes bytes;
   for (HistoryBlock& block : closed_blocks_) {
     block.system_time = system_time;
-    append_history_block(block, bytes);
+    handle_block(block);
   }
   closed_blocks_.clear();
   has_unwritten_assumption_ = false;
-  return bytes;
 }
 
 void HistoryRecorder::record_servers(const HostStatus& status,
@@ -203,6 +216,7 @@ void HistoryRecorder::close_block() {
   block_.alarms.clear();
   block_.clock_samples.clear();
   block_.stalled_commits.clear();
+  block_.withdrawals = CounterRange{};
   block_.servers = current_servers_;
   if (!block_.statuses.empty()) {
     block_.statuses.erase(block_.statuses.begin(), block_.statuses.end() - 1);

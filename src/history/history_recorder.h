@@ -37,6 +37,8 @@ class HistoryRecorder {
   /// Applies to the clock samples that follow.
   void record_max_slew(std::optional<std::uint32_t> max_slew_ppm);
   void record_alarm(const Alarm& alarm, CounterTicks now);
+  /// As HostObserver::handle_withdrawal().
+  void record_withdrawal(CounterTicks now);
   /// `range` is as from PageWriter::take_stalled_commit().
   void record_stalled_commit(const CounterRange& range) { block_.stalled_commits.push_back(range); }
   /// Call before the daemon's last take_blocks().
@@ -53,6 +55,8 @@ class HistoryRecorder {
 
   /// Returns everything up to `now` that was not taken before, for HistoryWriter::append_blocks().
   [[nodiscard]] Bytes take_blocks(CounterTicks now, UnixTime system_time);
+  /// As take_blocks(), without the encoding.
+  void take_blocks(CounterTicks now, UnixTime system_time, const BlockHandler& handle_block);
 
  private:
   void record_servers(const HostStatus& status, std::span<const std::string> addresses);

@@ -42,6 +42,9 @@ class HostObserver {
   /// the proved bound.
   virtual void handle_undeclared_bound(const std::optional<UndeclaredBound>& /*bound*/) {}
 
+  /// Reports that the segments so far rest on an exchange or a setting that no longer counts.
+  virtual void handle_withdrawal() {}
+
   /// Reports each alarm once when it is raised and once when it ends.
   virtual void handle_alarm(const Alarm& /*alarm*/) {}
 };

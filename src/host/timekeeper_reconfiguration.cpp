@@ -56,6 +56,7 @@ void Timekeeper::reconfigure(const HostSettings& settings, const VoteTable& vote
 
 void Timekeeper::retract_exchanges(std::size_t server_index, CounterTime counter) {
   declaration_monitor_.forget_proved_bound();
+  observer_.handle_withdrawal();
   estimator_->retract_exchanges(server_index, counter);
   if (has_bound()) {
     update_page();
@@ -90,6 +91,7 @@ void Timekeeper::withdraw_carried_answers() {
 }
 
 void Timekeeper::start_withdrawal() {
+  observer_.handle_withdrawal();
   has_inherited_segment_ = publisher_.get_segment().span_ticks != 0;
   withdrawal_deadline_ =
       std::min(withdrawal_deadline_.value_or(CounterTime::max()), now_ + kUpdateTimeout);

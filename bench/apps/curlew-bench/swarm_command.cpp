@@ -34,6 +34,8 @@ void print_json(const SwarmOptions& options, const SwarmReport& report) {
                        {"worst_host_rate_coverage", report.worst_host_rate_coverage},
                        {"wide_interval_count", report.wide_interval_count},
                        {"worst_host_wide_coverage", report.worst_host_wide_coverage},
+                       {"refined_interval_count", report.refined_interval_count},
+                       {"worst_host_refined_coverage", report.worst_host_refined_coverage},
                        {"mean_availability", report.mean_availability},
                        {"mean_within_target", report.mean_within_target},
                        {"mean_recorded_within_target", report.mean_recorded_within_target},
@@ -49,10 +51,12 @@ void print_text(const SwarmOptions& options, const SwarmReport& report) {
       "{} of {} scenarios failed (seed {}, {} hosts each, {} probes)\n"
       "worst host coverage {:.5f}, worst host rate coverage {:.5f}\n"
       "worst host wide coverage {:.5f} ({} wide intervals)\n"
+      "worst host refined coverage {:.5f} ({} refined intervals)\n"
       "mean availability {:.5f}, mean within_target {:.5f}, mean recorded_within_target {:.5f}\n",
       report.failures.size(), options.scenario_count, options.seed, options.host_count,
       report.probe_count, report.worst_host_coverage, report.worst_host_rate_coverage,
-      report.worst_host_wide_coverage, report.wide_interval_count, report.mean_availability,
+      report.worst_host_wide_coverage, report.wide_interval_count,
+      report.worst_host_refined_coverage, report.refined_interval_count, report.mean_availability,
       report.mean_within_target, report.mean_recorded_within_target);
 }
 
