@@ -155,7 +155,6 @@ class FeedForwardEstimator final : public Estimator {
   void set_detour_bound(std::unique_ptr<DetourBound> detour_bound) {
     detour_bound_ = std::move(detour_bound);
     point_estimator_.set_listener(detour_bound_.get());
-    bound_estimator_.set_accepts_wide_margins(detour_bound_ != nullptr);
   }
 
   /// Call after a replay. `corrected_servers` now have a larger error.

@@ -8,7 +8,6 @@
 #include <tuple>
 
 #include "bound/bound_driver.h"
-#include "support/open_bug.h"
 #include "support/saved_sources.h"
 
 namespace curlew {
@@ -151,9 +150,16 @@ TEST_F(AlternatingLiarTest, QueueInTheFirstExchangeOfALieDoesNotReduceItsMargin)
 
 TEST_F(AlternatingLiarTest, QueueInTheFirstExchangeOfASmallerLieDoesNotMoveItsMargin) {
   run_for(2min);
-  step_with_queues(600us, 0us, 0us);
-  step_with_queues(400us, 0us, 1500us);
-  EXPECT_NEAR(get_margin_us(2), 600, 30);
+  step_with_queues(300us, 0us, 0us);
+  step_with_queues(200us, 0us, 1500us);
+  EXPECT_NEAR(get_margin_us(2), 300, 30);
+}
+
+TEST_F(AlternatingLiarTest, LargeLieDoesNotHideTheStartOfASmallOne) {
+  run_for(2min);
+  step_with_queues(200ms, 0us, 0us);
+  step_with_queues(300us, 0us, 0us);
+  EXPECT_NEAR(get_margin_us(2), 300, 30);
 }
 
 TEST_P(AlternatingLiarTest, StandingQueueThatDrainsKeepsTheMarginOfALie) {
@@ -267,6 +273,54 @@ TEST_F(AlternatingLiarTest, HonestRoutesThatSwapTheirAsymmetryCostOnlyTheSizeOfT
   }
 }
 
+// Each reply of a relay has the midpoint and the half-width of an interval whose ends move.
+TEST_F(AlternatingLiarTest, ServersThatMoveWithinTheirAdvertisedErrorGetNoMargin) {
+  for (const Duration max_distance : {50us, 900us}) {
+    run_for(10min, [&] {
+      for (std::size_t index = 0; index < paths.size(); ++index) {
+        ASSERT_EQ(get_diagnostics().sources[index].shift_margin, 0us) << index;
+        if (random() % 8 == 0) {
+          const Duration early_distance = draw_duration(0us, max_distance);
+          const Duration late_distance = draw_duration(0us, max_distance);
+          paths[index].server_error = (late_distance - early_distance) / 2;
+          paths[index].root_distance = (late_distance + early_distance) / 2 + 1ns;
+        }
+      }
+    });
+  }
+}
+
+TEST_F(AlternatingLiarTest, FullQueuesInBothDirectionsKeepTheAnswers) {
+  run_for(1min);
+  // As behind TCP flows, each queue is mostly near its limit, and rarely empty.
+  const auto draw_delay = [this] {
+    return 228us + std::max(draw_duration(0ms, 3ms), draw_duration(0ms, 3ms));
+  };
+  int unanswered_count = 0;
+  for (std::size_t poll_count = 0; poll_count < 15'000; ++poll_count) {
+    const std::size_t index = poll_count % paths.size();
+    paths[index].forward_delay = draw_delay();
+    paths[index].reverse_delay = draw_delay();
+    poll_server(index);
+    advance_time(16ms);
+    if (poll_count % 48 == 0) {
+      update_bound();
+      unanswered_count += get_max_error() > 1ms ? 1 : 0;
+    }
+  }
+  EXPECT_EQ(unanswered_count, 0);
+}
+
+TEST_F(AlternatingLiarTest, OutvotedLiarsNarrowTheBoundOnceTheOtherServersHaveReplied) {
+  run_for(2min);
+  paths[4].server_error = paths[5].server_error = 200ms;
+  poll_server(4);
+  update_bound();
+  EXPECT_GT(get_diagnostics().sources[4].shift_margin, 199ms);
+  run_for(3s);
+  EXPECT_LT(get_max_error(), 40us);
+}
+
 // The host has not seen these paths without the detour, so the swap has the timestamps of a lie.
 TEST_F(AlternatingLiarTest, SwapInsideAnUnseenDetourWidensTheBoundForOneLiarWindow) {
   const std::vector<ScriptedPath> short_paths = paths;
@@ -323,8 +377,7 @@ TEST_F(AlternatingLiarTest, OneWayDetourThatAlternatesAfterAGapKeepsTheProvedAns
     return unanswered_count;
   };
   EXPECT_EQ(count_unanswered_updates(5s), 0);
-  EXPECT_OPEN_BUG(count_unanswered_updates(10s), testing::Eq(0), testing::Le(180),
-                  "journal/bug-detour-swap-ends-answers.md");
+  EXPECT_EQ(count_unanswered_updates(10s), 0);
 }
 
 // The limits before and after each lie overlap by the shortest round trip, as those of a swap do.

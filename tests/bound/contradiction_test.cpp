@@ -75,12 +75,22 @@ TEST_F(ContradictionTest, OneRemainingLiarCannotKeepAWrongBound) {
   EXPECT_EQ(run_for(1min), 0);
 }
 
-TEST_F(ContradictionTest, PairsThatAlternateWithinLiarWindowAreCounted) {
+TEST_F(ContradictionTest, PairThatFollowsAReturnedPairIsOutvoted) {
   set_liars({0, 1});
   EXPECT_EQ(run_for(30s), 0);
   set_liars({2, 3});
+  EXPECT_EQ(run_for(5min), 0);
+  EXPECT_EQ(get_diagnostics().contradiction_count, 0);
+}
+
+TEST_F(ContradictionTest, PairThatFollowsASilentPairWithinLiarWindowIsCounted) {
+  set_liars({0, 1});
+  EXPECT_EQ(run_for(30s), 0);
+  set_liars({2, 3});
+  paths[0].is_reachable = paths[1].is_reachable = false;
   EXPECT_EQ(run_for(1s), 1);
   EXPECT_EQ(get_diagnostics().contradiction_count, 1);
+  paths[0].is_reachable = paths[1].is_reachable = true;
   expect_recovery();
 }
 

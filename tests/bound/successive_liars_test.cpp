@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "bound/bound_driver.h"
-#include "support/open_bug.h"
 
 namespace curlew {
 namespace {
@@ -40,10 +39,8 @@ TEST(SuccessiveLiarsTest, LiarsAndOneChangedRouteDoNotWidenTheBound) {
 }
 
 TEST(SuccessiveLiarsTest, LiarsInsideTheBoundAndOneChangedRouteDoNotWidenIt) {
-  const Duration error = measure_error_after_route_change(250us);
-  // The honest servers' current exchanges support 400 us, plus their root distance and the drift.
-  EXPECT_OPEN_BUG(error, testing::Le(measure_error_after_route_change(std::nullopt) + 5us),
-                  testing::Lt(450us), "journal/bug-liars-discard-prior.md");
+  EXPECT_LE(measure_error_after_route_change(250us),
+            measure_error_after_route_change(std::nullopt) + 5us);
 }
 
 TEST(SuccessiveLiarsTest, LargeLiesOfOneServerAtATimeAreNoContradiction) {
@@ -126,9 +123,8 @@ TEST(SuccessiveLiarsTest, ThreeOutvotedLiesOfSlightlyNearerServersAreNoContradic
   }
   network.run_for(1min);
   const int unanswered_count = run_three_large_lies(network);
-  EXPECT_LE(unanswered_count + network.run_for(5min), 4);
-  EXPECT_OPEN_BUG(network.get_diagnostics().contradiction_count, testing::Eq(0), testing::Eq(1),
-                  "journal/bug-successive-lies-end-answers.md");
+  EXPECT_EQ(unanswered_count + network.run_for(5min), 0);
+  EXPECT_EQ(network.get_diagnostics().contradiction_count, 0);
 }
 
 TEST(SuccessiveLiarsTest, LargeLiesOfFourServersInTurnAreNoContradiction) {
@@ -141,8 +137,7 @@ TEST(SuccessiveLiarsTest, LargeLiesOfFourServersInTurnAreNoContradiction) {
     network.paths[index].server_error = 0ms;
     unanswered_count += network.run_for(15s);
   }
-  EXPECT_OPEN_BUG(unanswered_count, testing::Eq(0), testing::Le(4),
-                  "journal/bug-successive-lies-end-answers.md");
+  EXPECT_EQ(unanswered_count, 0);
 }
 
 // The check for a clock that follows a queue spans 400 s, so it can count both pairs.

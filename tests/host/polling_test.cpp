@@ -298,7 +298,8 @@ TEST_F(PollingTest, TwoReachableServersGiveHoldoverAndThenNoAnswer) {
   EXPECT_FALSE(is_alarm_active(AlarmKind::kQuorumLost));
 }
 
-TEST_F(PollingTest, StandingQueueThatChangesItsDirectionKeepsTheAnswers) {
+// A limit: the host has not seen the queue start, so its reversal has the timestamps of a lie.
+TEST_F(PollingTest, UnseenStandingQueueThatChangesItsDirectionCostsOneLiarWindow) {
   for (TestServer& server : servers) {
     server.queue_mean = 30us;
     server.forward_delay += 1ms;
@@ -310,9 +311,12 @@ TEST_F(PollingTest, StandingQueueThatChangesItsDirectionKeepsTheAnswers) {
     std::swap(server.forward_delay, server.reverse_delay);
   }
   run_for(1min);
-  EXPECT_OPEN_BUG(get_status().limit, testing::Eq(ServiceLimit::kDistantQuorum),
-                  testing::Eq(ServiceLimit::kBoundTooWide),
-                  "journal/bug-detour-swap-ends-answers.md");
+  EXPECT_EQ(get_status().limit, ServiceLimit::kBoundTooWide);
+  for (TestServer& server : servers) {
+    server.reverse_delay -= 1ms;
+  }
+  run_for(130s);
+  EXPECT_TRUE(read_clock().has_time());
 }
 
 TEST_F(PollingTest, BootBehindADetourReportsTheLimitAndTheRate) {

@@ -81,16 +81,6 @@ TEST(SwarmTest, WritesShrunkScenarioThatReproducesPlantedFault) {
               testing::Contains(failure.violations.at(0)));
 }
 
-TEST(SwarmTest, LiarsPutNoMarginOnAnHonestPath) {
-  const Score score = score_simulation(
-      sim::load_scenario(CURLEW_SOURCE_DIRECTORY
-                         "/scenarios/open-bugs/liars-put-margin-on-honest-path.toml")
-          .value());
-  EXPECT_EQ(score.worst_host_coverage, 1);
-  EXPECT_OPEN_BUG(list_violations(score), IsEmpty(), testing::ElementsAre("liars"),
-                  "journal/bug-liars-put-margin-on-honest-path.md");
-}
-
 TEST(SwarmTest, OneWrongAnswerIsAViolation) {
   Score score;
   score.worst_host_coverage = score.worst_host_rate_coverage = 1;

@@ -38,7 +38,10 @@ void BoundEstimator::add_exchange(const Exchange& exchange) {
     return;
   }
   log_exchange(exchange, now);
-  if (monitors_[index].is_marked(now) && has_too_many_marks(now)) [[unlikely]] {
+  const auto has_mark = [&](std::size_t other) {
+    return monitors_[other].has_unexplained_mark(now);
+  };
+  if (has_mark(index) && votes_.has_quorum(has_mark)) [[unlikely]] {
     handle_contradiction(now);
   }
 }
@@ -48,44 +51,52 @@ void BoundEstimator::log_exchange(const Exchange& exchange, CounterTime now) {
   const CausalBound& bound = window_->get_bound();
   SourceMonitor& monitor = monitors_[index];
   first_exchange_counter_ = first_exchange_counter_.value_or(exchange.counter_receive);
-  const bool had_fresh_quorum = votes_.has_quorum(
-      [&](std::size_t other) { return now < monitors_[other].get_fresh_until(); });
-  const auto [is_consistent, width] =
-      monitor.check_exchange(exchange, bound.get_limits(index), bound.get_integrator());
-  if (!is_consistent) [[unlikely]] {
+  const bool was_excluded =
+      bound.get_verdict(index) == SourceVerdict::kFalseticker && bound.excludes_source(index, now);
+  const SourceMonitor::Finding finding = monitor.check_exchange(exchange, bound);
+  if (finding != SourceMonitor::Finding::kConsistent) [[unlikely]] {
     window_->reset_server(index);
   }
-  if (width) [[likely]] {
-    window_->add_exchange({exchange, *width});
+  if (finding != SourceMonitor::Finding::kContradictsItself) [[likely]] {
+    window_->add_exchange(exchange);
   }
-  if (!had_fresh_quorum) [[unlikely]] {
-    resumption_deadline_ = monitor.get_fresh_until();
-  }
-  if (bound.get_verdict(index) == SourceVerdict::kFalseticker) [[unlikely]] {
-    const std::optional<BoundSnapshot> snapshot = bound.get_snapshot();
-    const std::optional<TimeInterval> interval = bound.get_source_interval(index, now);
-    if (snapshot && interval &&
-        interval->overlaps_with(
-            snapshot->time.advance_by(bound.get_integrator().get_increment(now)))) {
-      monitor.explain_mark();
-    }
+  if (was_excluded && finding != SourceMonitor::Finding::kContradictsItself &&
+      !bound.excludes_source(index, now)) [[unlikely]] {
+    monitor.explain_mark();
   }
 }
 
-// Marked servers vote with limits that their shifts have widened, so the others must give a bound.
-bool BoundEstimator::has_too_many_marks(CounterTime now) const {
-  const auto is_marked = [&](std::size_t index) { return monitors_[index].is_marked(now); };
-  if (!votes_.has_quorum(is_marked)) {
+// A server that the bound excludes is one of the tolerated liars, beside any whose lie is older
+// than its margin, once each of those has replied since. Its vote then needs no margin.
+Interval<Duration> BoundEstimator::find_margin(std::size_t server_index, CounterTime now) const {
+  const SourceMonitor& monitor = monitors_[server_index];
+  if (!monitor.get_shifts().has_margin(now)) [[likely]] {
+    return {};
+  }
+  const CausalBound& bound = window_->get_bound();
+  bool is_known_liar = bound.excludes_source(server_index, now);
+  for (std::size_t index = 0; is_known_liar && index < monitors_.size(); ++index) {
+    is_known_liar = monitors_[index].get_last_counter() >= monitor.get_steady_since() ||
+                    !bound.get_source_interval(index, now);
+  }
+  return is_known_liar ? Interval<Duration>{} : monitor.get_shifts().get_margin(now);
+}
+
+// A freeze of the counter shifts every server. A silent vote counts like a shifted one, so liars
+// achieve nothing here that their silence would not.
+bool BoundEstimator::has_common_shift(CounterTime now) const {
+  if (!votes_.has_quorum([&](std::size_t index) { return monitors_[index].has_recent_shift(now); }))
+      [[likely]] {
     return false;
   }
-  const bool is_resuming = now < resumption_deadline_;
-  const bool is_too_wide =
-      !is_resuming && !accepts_wide_margins_ && window_->get_bound().has_excessive_margin();
-  return is_too_wide || votes_.has_quorum([&](std::size_t index) {
-    return monitors_[index].has_unexplained_mark(now);
-  }) || !votes_.has_quorum([&](std::size_t index) {
-    return !is_marked(index) && (is_resuming || now < monitors_[index].get_fresh_until());
-  });
+  std::bitset<kMaxServerCount> steady_votes;
+  for (std::size_t index = 0; index < monitors_.size(); ++index) {
+    if (now < monitors_[index].get_fresh_until() && !monitors_[index].has_recent_shift(now)) {
+      steady_votes.set(votes_.get_vote_index(index));
+    }
+  }
+  return votes_.get_vote_count() - steady_votes.count() > 2 * votes_.get_liar_count() &&
+         window_->get_bound().has_full_agreement(now);
 }
 
 VoteRound BoundEstimator::prepare_round(CounterTime now) {
@@ -93,19 +104,16 @@ VoteRound BoundEstimator::prepare_round(CounterTime now) {
   const Duration timeout = needs_full_quorum_ ? kLiarWindow : kFirstRoundTimeout;
   round.needs_full_quorum =
       !get_snapshot() && now - first_exchange_counter_.value_or(now) < timeout;
-  std::bitset<kMaxServerCount> retracting_servers;
   for (std::size_t index = 0; index < monitors_.size(); ++index) {
-    retracting_servers[index] = monitors_[index].has_retracted(now);
-    if (monitors_[index].has_shifted(now)) [[unlikely]] {
+    if (const Interval<Duration> margin = find_margin(index, now); margin != Interval<Duration>{})
+        [[unlikely]] {
       round.margins.resize(monitors_.size());
-      round.margins[index] = monitors_[index].get_margin(now);
+      round.margins[index] = margin;
     }
   }
-  // A server that the current limits outvote has started a lie, on which no earlier bound rests.
-  if (retracting_servers.count() > round.liar_count &&
-      window_->get_bound().has_agreeing_quorum(retracting_servers, now)) [[unlikely]] {
+  if (has_common_shift(now)) [[unlikely]] {
     round.discards_prior = true;
-    std::ranges::for_each(monitors_, &SourceMonitor::clear_retraction);
+    std::ranges::for_each(monitors_, &SourceMonitor::clear_recent_shift);
   }
   return round;
 }
@@ -160,10 +168,7 @@ bool BoundEstimator::can_narrow_bound(const Interval<Duration>& margins) const {
     limits[index] = bound.get_limits(index)
                         .get_interval(snapshot->counter, bound.get_integrator().get_integral())
                         .value_or(snapshot->time);
-    if (monitors_[index].has_shifted(snapshot->counter)) [[unlikely]] {
-      limits[index] =
-          widen_by_offsets(limits[index], monitors_[index].get_margin(snapshot->counter));
-    }
+    limits[index] = widen_by_offsets(limits[index], find_margin(index, snapshot->counter));
   }
   return votes_.has_quorum([&](std::size_t index) {
     return limits[index].low > snapshot->time.low + margins.low;
@@ -247,7 +252,7 @@ void BoundEstimator::retract_exchanges(std::size_t server_index, CounterTime cou
   if (window_) {
     ExchangeLog log = window_->get_log();
     log.remove_exchanges(server_index, counter);
-    monitors_[server_index].forget_last_exchange();
+    monitors_[server_index].forget_last_exchanges();
     replace_log(std::move(log));
   }
 }
@@ -276,7 +281,6 @@ void BoundEstimator::start_acquisition(CounterTime counter) {
   window_.emplace(settings_, counter);
   monitors_.assign(settings_.server_count, {});
   first_exchange_counter_.reset();
-  resumption_deadline_ = {};
 }
 
 void BoundEstimator::handle_contradiction(CounterTime counter) {
@@ -320,10 +324,10 @@ bool BoundEstimator::restore_state(ByteReader& reader, const RestoreContext& con
   if (saved->last_envelope) {
     log.replace_envelope(saved->last_envelope->envelope, settings_.envelope, context.now);
   }
-  // The monitors lack the widths with which they could compare new exchanges to the saved ones.
+  // The monitors cannot tell how far a server has shifted since the saved exchanges.
   log.open_round.reset_servers.set();
   for (const VoteRound& round : log.rounds) {
-    for (const auto& [exchange, unused_width] : round.exchanges) {
+    for (const Exchange& exchange : round.exchanges) {
       min_delays_[exchange.server_index] = exchange.min_delays;
     }
   }
@@ -355,7 +359,7 @@ EstimatorDiagnostics BoundEstimator::get_diagnostics(CounterTime now) const {
     if (const std::optional<TimeInterval> interval = bound.get_source_interval(index, now)) {
       source.earliest = interval->low;
       source.latest = interval->high;
-      source.shift_margin = monitors_[index].get_margin(now).get_width();
+      source.shift_margin = find_margin(index, now).get_width();
     }
   }
   return diagnostics;

@@ -19,12 +19,6 @@ class BoundEstimator {
   explicit BoundEstimator(const EstimatorSettings& settings)
       : settings_(settings), votes_(settings), min_delays_(settings.server_count) {}
 
-  /// By default, margins that make the bound too wide to serve count as a contradiction, because a
-  /// new bound is narrower. A caller that can serve a narrower one meanwhile accepts them.
-  void set_accepts_wide_margins(bool accepts_wide_margins) {
-    accepts_wide_margins_ = accepts_wide_margins;
-  }
-
   /// Whether `exchange` declares less than an earlier one of its server did. weaken_delays() must
   /// then precede add_exchange().
   [[nodiscard]] bool has_weaker_delays(const Exchange& exchange) const {
@@ -93,7 +87,8 @@ class BoundEstimator {
   void replace_log(ExchangeLog log);
   void log_exchange(const Exchange& exchange, CounterTime now);
   [[nodiscard]] VoteRound prepare_round(CounterTime now);
-  [[nodiscard]] bool has_too_many_marks(CounterTime now) const;
+  [[nodiscard]] Interval<Duration> find_margin(std::size_t server_index, CounterTime now) const;
+  [[nodiscard]] bool has_common_shift(CounterTime now) const;
   /// Returns the counter value until which more agreeing servers are fresh than may lie.
   [[nodiscard]] CounterTime find_fresh_until() const;
   /// Returns the shortest interval at which more fresh servers are polled than may lie.
@@ -101,7 +96,6 @@ class BoundEstimator {
   [[nodiscard]] Bound make_bound(const BoundSnapshot& snapshot, CounterTime fresh_until) const;
 
   EstimatorSettings settings_;
-  bool accepts_wide_margins_ = false;
   VoteMap votes_;
   std::optional<BoundWindow> window_;
   /// By server index, while `window_` is set.
@@ -112,8 +106,6 @@ class BoundEstimator {
   CounterTime min_counter_send_;
   /// Of the current acquisition.
   std::optional<CounterTime> first_exchange_counter_;
-  /// After a start, a pause or an outage, no server counts as silent before this counter value.
-  CounterTime resumption_deadline_;
   bool is_contradicted_ = false;
   /// Until the next bound.
   bool needs_full_quorum_ = false;

@@ -29,8 +29,8 @@ class BoundWindow {
     bound_.reset_server(server_index);
   }
 
-  void add_exchange(const LoggedExchange& logged) {
-    bound_.add_exchange(log_.open_round.exchanges.emplace_back(logged));
+  void add_exchange(const Exchange& exchange) {
+    bound_.add_exchange(log_.open_round.exchanges.emplace_back(exchange));
   }
 
   /// Votes with the fields of `round` from `counter` on. This function and the next return false

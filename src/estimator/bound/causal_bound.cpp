@@ -3,22 +3,10 @@
 #include <algorithm>
 #include <array>
 
-#include "estimator/bound/shift_history.h"
-
 namespace curlew {
 namespace {
 
 constexpr TimeInterval kUnboundedTime{UnixTime::min(), UnixTime::max()};
-
-/// Returns whether the margins of shifted servers have moved an end of `widened` so far beyond that
-/// of `hull`, the vote without them, that it can be too far from the time to be served.
-bool is_margin_excessive(const TimeInterval& hull, const TimeInterval& widened) {
-  constexpr Duration kMaxServedDistance = std::chrono::milliseconds{1};
-  // The limits of equal paths differ by less, from their noise and their age.
-  constexpr Duration kMinMargin = std::chrono::microseconds{100};
-  const Duration margin = std::max(hull.low - widened.low, widened.high - hull.high);
-  return margin > kMinMargin && margin > kMaxServedDistance - hull.get_width();
-}
 
 /// A `max_error` above the advertised root distance stays, because it only widens the limits.
 Exchange remove_declarations(Exchange exchange) {
@@ -67,16 +55,15 @@ std::optional<CausalBound> CausalBound::replay_log(const ExchangeLog& log,
   return bound;
 }
 
-void CausalBound::add_exchange(const LoggedExchange& logged) {
-  const Exchange& exchange = logged.exchange;
+void CausalBound::add_exchange(const Exchange& exchange) {
   if (declaration_mode_ != DeclarationMode::kApplied && exchange.advertised_error &&
       exchange.advertised_error->rests_on_declaration) {
     return;
   }
   sources_[exchange.server_index].add_limits(
       declaration_mode_ == DeclarationMode::kApplied
-          ? SourceLimits::from_exchange(exchange, logged.min_width, integrator_)
-          : SourceLimits::from_exchange(remove_declarations(exchange), {}, integrator_));
+          ? SourceLimits::from_exchange(exchange, integrator_)
+          : SourceLimits::from_exchange(remove_declarations(exchange), integrator_));
 }
 
 void CausalBound::add_inputs(const VoteRound& round) {
@@ -85,8 +72,8 @@ void CausalBound::add_inputs(const VoteRound& round) {
       reset_server(index);
     }
   }
-  for (const LoggedExchange& logged : round.exchanges) {
-    add_exchange(logged);
+  for (const Exchange& exchange : round.exchanges) {
+    add_exchange(exchange);
   }
 }
 
@@ -153,21 +140,20 @@ bool CausalBound::close_round(const VoteRound& round) {
     time_ = hull->extend_to(widened.find_hull(prior).value_or(*hull));
     drift = history_.measure_drift(*time_, integrator_.get_drift(), integrator_);
   }
-  has_excessive_margin_ = is_margin_excessive(*hull, *time_);
   history_.add_bound(now, *time_);
   return kSupportedTimes.contains(time_->high) && integrator_.narrow_drift(drift);
 }
 
-bool CausalBound::has_agreeing_quorum(std::bitset<kMaxServerCount> servers, CounterTime now) const {
-  const IntervalVote<UnixTime> vote =
-      collect_votes(votes_.get_liar_count(), now, integrator_.get_integral(now));
-  if (vote.count_max_agreement() < votes_.get_vote_count() - votes_.get_liar_count()) {
-    return false;
-  }
-  const TimeInterval hull = vote.find_hull(kUnboundedTime).value_or(kUnboundedTime);
-  return votes_.has_quorum([&](std::size_t index) {
-    return servers[index] && get_source_interval(index, now).value_or(hull).overlaps_with(hull);
-  });
+bool CausalBound::has_full_agreement(CounterTime now) const {
+  const std::size_t liar_count = votes_.get_liar_count();
+  return collect_votes(liar_count, now, integrator_.get_integral(now)).count_max_agreement() >=
+         votes_.get_vote_count() - liar_count;
+}
+
+bool CausalBound::excludes_interval(const TimeInterval& interval, CounterTime counter) const {
+  const CounterTime now = std::max(counter, get_counter());
+  return time_ && !interval.advance_by(integrator_.get_elapsed(counter, now))
+                       .overlaps_with(time_->advance_by(integrator_.get_increment(now)));
 }
 
 BoundTerms CausalBound::get_terms(CounterTime now) const {

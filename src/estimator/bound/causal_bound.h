@@ -1,6 +1,5 @@
 #pragma once
 
-#include <bitset>
 #include <optional>
 #include <span>
 #include <vector>
@@ -30,7 +29,7 @@ class CausalBound {
       DeclarationMode declaration_mode = DeclarationMode::kApplied);
 
   void reset_server(std::size_t server_index) { sources_[server_index] = {}; }
-  void add_exchange(const LoggedExchange& logged);
+  void add_exchange(const Exchange& exchange);
 
   /// Votes, after the round's resets and exchanges have been passed to the two functions above.
   /// Returns false if no time or no drift survives.
@@ -64,13 +63,16 @@ class CausalBound {
     return verdicts_[server_index];
   }
 
-  /// Whether the shift margins could cost the answer at the last vote.
-  [[nodiscard]] bool has_excessive_margin() const { return has_excessive_margin_; }
+  /// Whether all votes but the tolerated liars have a time in common at `now`.
+  [[nodiscard]] bool has_full_agreement(CounterTime now) const;
 
-  /// Whether all votes but the tolerated liars agree at `now`, and more of `servers` agree with
-  /// them than may lie. A silent server agrees.
-  [[nodiscard]] bool has_agreeing_quorum(std::bitset<kMaxServerCount> servers,
-                                         CounterTime now) const;
+  /// Whether the last vote rules out all of `interval`, which is a claim about `counter`.
+  [[nodiscard]] bool excludes_interval(const TimeInterval& interval, CounterTime counter) const;
+
+  [[nodiscard]] bool excludes_source(std::size_t server_index, CounterTime now) const {
+    const std::optional<TimeInterval> interval = get_source_interval(server_index, now);
+    return interval && excludes_interval(*interval, now);
+  }
 
   /// Splits the bound of the last vote, advanced to `now`. Requires a snapshot.
   [[nodiscard]] BoundTerms get_terms(CounterTime now) const;
@@ -89,7 +91,6 @@ class CausalBound {
   std::optional<TimeInterval> time_;
   std::vector<SourceLimits> sources_;
   std::array<SourceVerdict, kMaxServerCount> verdicts_{};
-  bool has_excessive_margin_ = false;
   BoundHistory history_;
 };
 

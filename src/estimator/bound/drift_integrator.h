@@ -61,6 +61,14 @@ class DriftIntegrator {
         .widen_by(Duration{1});
   }
 
+  /// Returns limits on the true time from `start` to `end`, which is not earlier.
+  [[nodiscard]] Interval<Duration> get_elapsed(CounterTime start, CounterTime end) const {
+    const Interval<Duration> before = get_increment(start);
+    const Interval<Duration> after = get_increment(end);
+    return Interval<Duration>{after.low - before.low, after.high - before.high}.widen_by(
+        Duration{1});
+  }
+
   /// Returns limits on the drift at get_counter(), given that true time gained `gain_ns` on the
   /// counter from `start` to `end`. Requires `start` < `end` <= get_counter().
   [[nodiscard]] DriftInterval infer_drift(const Interval<double>& gain_ns, CounterTime start,

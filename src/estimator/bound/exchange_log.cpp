@@ -18,9 +18,9 @@ void visit_rounds(ExchangeLog& log, const auto& visit_round) {
 /// Keeps the exchanges for which `update_exchange`, which may change its argument, returns true.
 void update_exchanges(VoteRound& round, const auto& update_exchange) {
   auto output = round.exchanges.begin();
-  for (LoggedExchange& logged : round.exchanges) {
-    if (update_exchange(logged.exchange)) {
-      *output++ = logged;
+  for (Exchange& exchange : round.exchanges) {
+    if (update_exchange(exchange)) {
+      *output++ = exchange;
     }
   }
   round.exchanges.erase(output, round.exchanges.end());
@@ -74,23 +74,23 @@ class RoundMerger {
     for (VoteRound& round : rounds) {
       if (round.reset_servers.any()) {
         reset_servers |= round.reset_servers;
-        std::erase_if(exchanges_, [&](const LoggedExchange* logged) {
-          return round.reset_servers[logged->exchange.server_index];
+        std::erase_if(exchanges_, [&](const Exchange* exchange) {
+          return round.reset_servers[exchange->server_index];
         });
       }
-      for (LoggedExchange& logged : round.exchanges) {
-        exchanges_.push_back(&logged);
+      for (Exchange& exchange : round.exchanges) {
+        exchanges_.push_back(&exchange);
       }
     }
     is_kept_.assign(exchanges_.size(), false);
     std::bitset<kMaxServerCount> selected_servers;
-    for (const LoggedExchange* logged : exchanges_) {
-      if (const std::size_t index = logged->exchange.server_index; !selected_servers[index]) {
+    for (const Exchange* exchange : exchanges_) {
+      if (const std::size_t index = exchange->server_index; !selected_servers[index]) {
         selected_servers[index] = true;
         select_exchanges(index, drift);
       }
     }
-    std::vector<LoggedExchange> kept;
+    std::vector<Exchange> kept;
     kept.reserve(std::ranges::count(is_kept_, true));
     for (std::size_t index = 0; index < exchanges_.size(); ++index) {
       if (is_kept_[index]) {
@@ -108,9 +108,8 @@ class RoundMerger {
     points_.low.clear();
     points_.high.clear();
     const Exchange* last = nullptr;
-    Duration min_width = Duration::max();
     for (std::size_t index = exchanges_.size(); index-- > 0;) {
-      auto& [exchange, width] = *exchanges_[index];
+      const Exchange& exchange = *exchanges_[index];
       if (exchange.server_index != server_index) {
         continue;
       }
@@ -118,7 +117,6 @@ class RoundMerger {
       if (last->counter_send - exchange.counter_send > kLimitReplacementAge) {
         break;
       }
-      width = min_width = std::min(min_width, width);
       const TimeInterval limits = get_causal_limits(exchange);
       const Duration receive = exchange.counter_receive - last->counter_receive;
       const Duration send = exchange.counter_send - last->counter_receive;
@@ -139,7 +137,7 @@ class RoundMerger {
     }
   }
 
-  std::vector<LoggedExchange*> exchanges_;
+  std::vector<Exchange*> exchanges_;
   std::vector<bool> is_kept_;
   Interval<std::vector<LimitPoint>> points_;
 };
@@ -148,7 +146,7 @@ class RoundMerger {
 
 bool ExchangeLog::has_declaration() const {
   const auto has_declared_exchange = [](const VoteRound& round) {
-    return std::ranges::any_of(round.exchanges, is_declared, &LoggedExchange::exchange);
+    return std::ranges::any_of(round.exchanges, is_declared);
   };
   return !inherited_bounds.empty() || std::ranges::any_of(rounds, has_declared_exchange);
 }
@@ -246,9 +244,8 @@ void ExchangeLog::move_window(CounterTime min_start) {
   std::erase_if(rounds, [this](const VoteRound& round) { return round.counter < start; });
   lookahead_round_count = 0;
   for (VoteRound& round : rounds) {
-    std::erase_if(round.exchanges, [this](const LoggedExchange& logged) {
-      return logged.exchange.counter_send < start;
-    });
+    std::erase_if(round.exchanges,
+                  [this](const Exchange& exchange) { return exchange.counter_send < start; });
   }
 }
 

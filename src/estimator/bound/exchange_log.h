@@ -33,25 +33,19 @@ struct EarlierEnvelope {
   CounterTime end;
 };
 
-struct LoggedExchange {
-  /// Has the weakest declarations that its server has had since it arrived.
-  Exchange exchange;
-  /// The lowest width of it and of the later exchanges that it stands for. No vote reads it.
-  Duration min_width{};
-};
-
 /// The inputs of one vote.
 struct VoteRound {
   /// The servers whose limits from earlier rounds no longer count.
   std::bitset<kMaxServerCount> reset_servers;
-  /// Since the previous round, in the order of their arrival.
-  std::vector<LoggedExchange> exchanges;
+  /// Since the previous round, in the order of their arrival. Each has the weakest declarations
+  /// that its server has had since.
+  std::vector<Exchange> exchanges;
   CounterTime counter;
   /// The number that was tolerated at `counter`. A later, lower one does not apply to this round.
   std::size_t liar_count = 0;
   /// Whether a first bound needs the agreement of all votes but `liar_count`.
   bool needs_full_quorum = false;
-  /// Whether the previous bound may rest on limits that their servers have taken back.
+  /// Whether the previous bound may precede a freeze of the counter.
   bool discards_prior = false;
   /// The shift margins by server index; empty if no server has shifted.
   std::vector<Interval<Duration>> margins;

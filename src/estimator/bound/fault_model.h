@@ -14,19 +14,21 @@ inline constexpr Duration kLiarWindow = std::chrono::minutes{3};
 /// polls.
 inline constexpr Duration kLimitReplacementAge = std::chrono::seconds{110};
 
-/// A server whose timestamps shift by more than this, plus an eighth of the round trip, retracts
-/// its older limits. Smaller shifts are ordinary queueing.
-inline constexpr Duration kMinRetractedShift = std::chrono::microseconds{20};
-
-/// If more servers retract limits within this time than may lie, the previous bound may rest on
-/// those limits, and is not used. After this time, the bound has outgrown a lie of its own width
-/// anyway.
-inline constexpr Duration kRetractionWindow = std::chrono::seconds{30};
-
 /// The range of Exchange timestamps, with a margin for widened limits. The difference of two such
 /// times fits in a Duration.
 inline constexpr TimeInterval kSupportedTimes =
     TimeInterval{UnixTime{}, UnixTime{kTimestampLimit}}.widen_by(Duration{1LL << 56});
+
+/// Exceeds the 136 years of NTP timestamps, and its sum with any one shift fits in a Duration.
+inline constexpr Duration kMaxShiftOffset = std::chrono::years{140};
+
+/// Returns `limits` moved outward by `offsets`, which contain zero. No end moves beyond the range
+/// of Exchange timestamps, so the difference of any two ends fits in a Duration.
+[[nodiscard]] constexpr TimeInterval widen_by_offsets(const TimeInterval& limits,
+                                                      const Interval<Duration>& offsets) {
+  return limits.extend_to(limits.advance_by(
+      offsets.intersect_with({UnixTime{} - limits.low, UnixTime{kTimestampLimit} - limits.high})));
+}
 
 /// Returns the largest error of the timestamps in `exchange` if its server is honest.
 [[nodiscard]] constexpr Duration get_max_honest_error(const Exchange& exchange) {

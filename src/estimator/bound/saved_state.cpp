@@ -47,8 +47,7 @@ void visit_relative_time(std::uint32_t tag, Time& value, std::remove_const_t<Tim
   }
 }
 
-void visit_tagged_fields(MaybeConst<LoggedExchange> auto& logged, auto&& visitor) {
-  auto& exchange = logged.exchange;
+void visit_tagged_fields(MaybeConst<Exchange> auto& exchange, auto&& visitor) {
   visitor(1, exchange.server_index);
   visitor(2, exchange.counter_receive);
   visit_relative_time(3, exchange.counter_send, exchange.counter_receive, visitor);
@@ -78,7 +77,7 @@ void visit_tagged_fields(MaybeConst<SavedSource> auto& source, auto&& visitor) {
   visitor(1, source.mark_expiry);
   visitor(2, source.shifts.margin);
   visitor(3, source.shifts.expiry);
-  visitor(4, source.steady_width);
+  visitor(4, source.shifts.steady_round_trip);
   visitor(5, source.poll_interval);
 }
 
@@ -120,7 +119,8 @@ std::optional<SavedBound> read_saved_interval(ByteReader& reader, std::uint32_t 
       SavedSource& source = saved.sources.emplace_back();
       decoder(source.mark_expiry);
       if (Duration unused_width{}; format_version == 5) {
-        decoder(source.shifts.margin, unused_width, source.shifts.expiry, source.steady_width);
+        decoder(source.shifts.margin, unused_width, source.shifts.expiry,
+                source.shifts.steady_round_trip);
       }
     });
     decoder(is_unverified, first.start, saved.log.inherited_bounds);
@@ -176,8 +176,8 @@ bool is_valid_log(const ExchangeLog& log) {
     return kSupportedCounters.contains(round.counter) && round.counter >= begin &&
            round.counter - begin <= 2 * kMaxIntegrationStep && round.liar_count < kMaxServerCount &&
            std::ranges::all_of(round.margins, is_valid_margin) &&
-           std::ranges::all_of(round.exchanges, [&](const LoggedExchange& logged) {
-             return is_valid_exchange(logged.exchange, {begin - kLiarWindow, round.counter});
+           std::ranges::all_of(round.exchanges, [&](const Exchange& exchange) {
+             return is_valid_exchange(exchange, {begin - kLiarWindow, round.counter});
            });
   };
   if (!kSupportedCounters.contains(log.start) || log.lookahead_round_count > log.rounds.size() ||
@@ -196,8 +196,8 @@ void clamp_values(SavedBound& saved) {
   for (SavedSource& source : saved.sources) {
     clamp_duration(source.shifts.margin);
     clamp_duration(source.poll_interval);
-    if (source.steady_width) {
-      clamp_duration(*source.steady_width);
+    if (source.shifts.steady_round_trip) {
+      clamp_duration(*source.shifts.steady_round_trip);
     }
   }
   for (InheritedBound& bound : saved.log.inherited_bounds) {

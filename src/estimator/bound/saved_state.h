@@ -17,7 +17,7 @@ struct SavedBound {
     return log.rounds.empty() ? log.start : log.rounds.back().counter;
   }
 
-  /// Its open round and the widths of its exchanges are not saved.
+  /// Its open round is not saved.
   ExchangeLog log;
   /// By server index.
   std::vector<SavedSource> sources;

@@ -30,17 +30,15 @@ struct SourceLimits {
     /// Width of the integrals at that exchange.
     Duration integral_width{};
     CounterTime expiry;
-    /// Of any one exchange since that one, including it.
-    Duration min_width = Duration::max();
   };
 
   /// Returns the limits of `exchange` alone.
-  [[nodiscard]] static SourceLimits from_exchange(const Exchange& exchange, Duration width,
+  [[nodiscard]] static SourceLimits from_exchange(const Exchange& exchange,
                                                   const DriftIntegrator& integrator) {
     const Interval<Duration> integral = integrator.get_integral(exchange.counter_receive);
     const TimeInterval limits = get_causal_limits(exchange);
     const Origin origin{get_max_honest_error(exchange), integral.get_width(),
-                        exchange.counter_send + kLiarWindow, width};
+                        exchange.counter_send + kLiarWindow};
     return {{limits.low - integral.low,
              limits.high - integrator.get_integral(exchange.counter_send).high},
             origin,
@@ -57,8 +55,6 @@ struct SourceLimits {
       normalized.high = later.normalized.high;
       high = later.high;
     }
-    low.min_width = std::min(low.min_width, later.low.min_width);
-    high.min_width = std::min(high.min_width, later.high.min_width);
   }
 
   /// Returns the limits at `counter`, where the integrals are `integral`, or std::nullopt if the

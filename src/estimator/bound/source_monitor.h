@@ -1,11 +1,8 @@
 #pragma once
 
 #include <algorithm>
-#include <optional>
 
-#include "estimator/bound/recent_widths.h"
-#include "estimator/bound/shift_history.h"
-#include "estimator/bound/source_limits.h"
+#include "estimator/bound/shift_tracker.h"
 
 namespace curlew {
 
@@ -13,8 +10,6 @@ namespace curlew {
 struct SavedSource {
   CounterTime mark_expiry;
   SavedShifts shifts;
-  /// Set if the path is steady, so that the next shift counts at once.
-  std::optional<Duration> steady_width;
   Duration poll_interval{};
 };
 
@@ -22,40 +17,29 @@ struct SavedSource {
 /// findings only remove or widen limits. They are inputs of the bound, which no replay revises.
 class SourceMonitor {
  public:
-  struct Finding {
-    /// Whether the server's earlier limits still count.
-    bool is_consistent = false;
-    /// For LoggedExchange::min_width; unset if the exchange contradicts itself.
-    std::optional<Duration> width;
+  enum class Finding {
+    kConsistent,
+    kContradictsEarlier,  ///< The server's earlier limits no longer count.
+    kContradictsItself,   ///< Neither do those of this exchange.
   };
 
   SourceMonitor() = default;
   explicit SourceMonitor(const SavedSource& saved)
       : shifts_(saved.shifts),
-        widths_(saved.steady_width),
         mark_expiry_(saved.mark_expiry),
         poll_interval_(std::max(saved.poll_interval, kMinPollInterval)) {}
 
   [[nodiscard]] SavedSource save_source(CounterTime counter) const {
-    return {mark_expiry_, shifts_.save_shifts(counter), widths_.find_steady_width(),
-            poll_interval_};
+    return {mark_expiry_, shifts_.save_shifts(counter), poll_interval_};
   }
 
-  /// `limits` are the server's before `exchange`, and are normalized by `integrator`. An exchange
-  /// that contradicts them marks the server.
-  [[nodiscard]] Finding check_exchange(const Exchange& exchange, const SourceLimits& limits,
-                                       const DriftIntegrator& integrator);
+  /// `bound` does not have `exchange` yet. A contradiction marks the server.
+  [[nodiscard]] Finding check_exchange(const Exchange& exchange, const CausalBound& bound);
 
   /// Call when the server's last exchanges have turned out to be false.
-  void forget_last_exchange() { last_fast_.reset(); }
+  void forget_last_exchanges() { shifts_.discard_limits(); }
 
-  /// Whether the server has taken back a limit in the kLiarWindow before `counter`.
-  [[nodiscard]] bool has_shifted(CounterTime counter) const { return shifts_.has_shifts(counter); }
-
-  /// Returns how far the server's limits must move outward to include those before its shifts.
-  [[nodiscard]] Interval<Duration> get_margin(CounterTime counter) const {
-    return shifts_.get_offsets(counter);
-  }
+  [[nodiscard]] const ShiftTracker& get_shifts() const { return shifts_; }
 
   /// Whether two exchanges of the kLiarWindow before `counter` contradict each other.
   [[nodiscard]] bool is_marked(CounterTime counter) const { return counter < mark_expiry_; }
@@ -68,12 +52,17 @@ class SourceMonitor {
   /// Call when a server that the bound excluded agrees with it again. A new mark undoes this.
   void explain_mark() { is_mark_explained_ = true; }
 
-  /// Whether the server has recently withdrawn a limit, or contradicted one.
-  [[nodiscard]] bool has_retracted(CounterTime counter) const {
-    return counter < retraction_expiry_ || has_unexplained_mark(counter);
+  /// Whether the server has shifted within kRecentShiftAge, and since clear_recent_shift().
+  [[nodiscard]] bool has_recent_shift(CounterTime counter) const {
+    return counter < recent_shift_expiry_;
   }
 
-  void clear_retraction() { retraction_expiry_ = {}; }
+  void clear_recent_shift() { recent_shift_expiry_ = {}; }
+
+  /// Returns the counter value since which the server's offset has been constant.
+  [[nodiscard]] CounterTime get_steady_since() const { return steady_since_; }
+
+  [[nodiscard]] CounterTime get_last_counter() const { return last_counter_; }
 
   /// Returns the counter value at which the server will have missed several polls in a row.
   [[nodiscard]] CounterTime get_fresh_until() const {
@@ -85,52 +74,17 @@ class SourceMonitor {
  private:
   static constexpr int kFreshPollCount = 4;
   static constexpr Duration kMinPollInterval = std::chrono::seconds{1};
-
-  struct FastExchange {
-    CounterTime counter;
-    /// At `counter`.
-    TimeInterval limits;
-    Duration width{};
-  };
-
-  enum class Retraction {
-    kNone,
-    kUnconfirmed,  ///< A shift in an exchange that is too wide to replace the stored limits.
-    kQueue,        ///< A queue that has moved can explain it.
-    kShift,        ///< The server may have started or ended a lie.
-  };
-
-  /// Returns whether the last exchange, whose limits are `measured`, takes back `earlier` limits
-  /// that overlap them. No exchange since those has been narrower than `floor`.
-  [[nodiscard]] Retraction find_retraction(const TimeInterval& measured,
-                                           const TimeInterval& earlier, Duration floor) const;
-
-  /// If the exchange with the limits `normalized` has moved a one-way detour to the other
-  /// direction, returns the width without the detour.
-  [[nodiscard]] std::optional<Duration> find_detour_swap(const SourceLimits& limits,
-                                                         const TimeInterval& normalized,
-                                                         const Interval<Duration>& integral) const;
-
-  /// Notes a mark, a retraction and a shift. Returns whether `limits` are still valid.
-  bool compare_limits(const SourceLimits& limits, const TimeInterval& normalized,
-                      CounterTime counter, const DriftIntegrator& integrator);
+  /// After this time, a bound has outgrown an error of its own width.
+  static constexpr Duration kRecentShiftAge = std::chrono::seconds{30};
 
   void update_poll_interval(const Exchange& exchange);
-  void update_direct_widths(const SourceLimits& limits, const SourceLimits& measured,
-                            Duration width, const Interval<Duration>& integral);
+  void set_mark(CounterTime expiry);
 
-  /// Corrects the last shift while exchanges remove its first exchange's queues from the limits.
-  void refine_shift(SourceLimits limits, const SourceLimits& measured, CounterTime counter,
-                    const Interval<Duration>& integral);
-
-  ShiftHistory shifts_;
-  RecentWidths widths_;
-  std::optional<FastExchange> last_fast_;
-  /// For each limit, the lowest width since its direction last gained delay.
-  Interval<Duration> direct_widths_;
+  ShiftTracker shifts_;
   CounterTime mark_expiry_;
   bool is_mark_explained_ = false;
-  CounterTime retraction_expiry_;
+  CounterTime recent_shift_expiry_;
+  CounterTime steady_since_;
   CounterTime last_counter_;
   Duration poll_interval_ = kMinPollInterval;
 };

@@ -1,0 +1,181 @@
+#include "estimator/bound/shift_tracker.h"
+
+#include <algorithm>
+#include <span>
+#include <utility>
+
+namespace curlew {
+namespace {
+
+/// A smaller shift is ordinary queueing.
+constexpr Duration kMinShift = std::chrono::microseconds{20};
+
+/// A direction that gains more delay than this at once has taken a detour.
+constexpr Duration kMinDetour = std::chrono::microseconds{100};
+
+Duration clamp_offset(Duration offset) {
+  return std::clamp(offset, -kMaxShiftOffset, kMaxShiftOffset);
+}
+
+}  // namespace
+
+ShiftTracker::ShiftTracker(const SavedShifts& saved) : restored_(saved), expiry_(saved.expiry) {
+  if (saved.steady_round_trip) {
+    round_trips_.fill(*saved.steady_round_trip);
+    added_count_ = kRoundTripCount;
+  }
+}
+
+SavedShifts ShiftTracker::save_shifts(CounterTime counter) const {
+  const bool is_steady = find_jitter().value_or(kMinShift) < kMinShift;
+  return {std::max(get_offsets(counter).get_width(),
+                   counter < restored_.expiry ? restored_.margin : Duration{}),
+          expiry_, is_steady ? std::optional(get_min_round_trip()) : std::nullopt};
+}
+
+Duration ShiftTracker::get_min_round_trip() const {
+  return std::ranges::min(std::span(round_trips_).first(std::min(added_count_, kRoundTripCount)));
+}
+
+// Quantiles, because a few long waits say nothing about the minimum.
+std::optional<Duration> ShiftTracker::find_jitter() const {
+  constexpr std::size_t kQuartileCount = kRoundTripCount / 4;
+  const std::size_t count = std::min(added_count_, kRoundTripCount);
+  if (count < kQuartileCount) {
+    return std::nullopt;
+  }
+  auto sorted = round_trips_;
+  std::ranges::sort(std::span(sorted).first(count));
+  const Duration jitter = 4 * (sorted[kQuartileCount - 1] - sorted[0]);
+  return count <= 2 * kQuartileCount ? jitter
+                                     : std::min(jitter, sorted[2 * kQuartileCount] - sorted[0]);
+}
+
+// The result is continuous in `width`, so other servers, which affect the drift limits, change it
+// by no more than they change the limits. From twice the tolerance on, it is the whole deficit.
+Duration ShiftTracker::measure_shift(Duration width, Duration expected_width) const {
+  const Duration max_threshold = std::min(get_min_round_trip(), expected_width - kMinShift);
+  if (width >= std::max(max_threshold, Duration{})) [[likely]] {
+    return {};
+  }
+  const Duration threshold =
+      std::max(max_threshold - find_jitter().value_or(expected_width), Duration{});
+  const Duration excess = std::max(threshold - width, Duration{});
+  return excess + std::min(excess, expected_width - threshold);
+}
+
+bool ShiftTracker::add_exchange(const Exchange& exchange, const CausalBound& bound) {
+  const DriftIntegrator& integrator = bound.get_integrator();
+  const CounterTime counter = std::max(exchange.counter_receive, counter_);
+  const Duration error = get_max_honest_error(exchange);
+  const TimeInterval measured{
+      exchange.server_transmit - error,
+      exchange.server_receive + error +
+          integrator.get_elapsed(exchange.counter_send, exchange.counter_receive).high};
+  round_trips_[added_count_++ % kRoundTripCount] =
+      std::clamp<Duration>(measured.get_width() - 2 * error, {}, kLiarWindow);
+  if (const CounterTime last = std::exchange(counter_, counter);
+      !limits_ || counter - last > kLiarWindow) [[unlikely]] {
+    limits_ = measured;
+    ends_ = {};
+  } else {
+    const Interval<Duration> elapsed = integrator.get_elapsed(last, counter);
+    limits_ = limits_->advance_by(elapsed);
+    ends_.low.growth += elapsed.get_width();
+    ends_.high.growth += elapsed.get_width();
+  }
+  const TimeInterval previous = std::exchange(*limits_, limits_->intersect_with(measured));
+  const Duration width = limits_->get_width();
+  const Duration path_width = get_min_round_trip() + 2 * error;
+  const bool is_low_set = measured.low >= previous.low;
+  const bool is_high_set = measured.high <= previous.high;
+  Duration shift{};
+  Duration max_direct_width = std::max(path_width, width);
+  if (is_low_set != is_high_set) {
+    End& kept = is_low_set ? ends_.high : ends_.low;
+    // A limit that only makes up for its own age shows no shift, however long the route has become.
+    const Duration aging = (is_low_set ? ends_.low : ends_.high).growth / 2;
+    const Duration kept_width = kept.get_direct_width();
+    const Duration expected =
+        width < Duration::zero()
+            ? path_width
+            : std::clamp(previous.get_width() - aging, {}, std::min(path_width, kept_width));
+    shift = measure_shift(width, expected);
+    if (shift > Duration::zero()) [[unlikely]] {
+      kept.retraction = clamp_offset(kept.retraction + clamp_offset(shift));
+      (is_low_set ? limits_->high : limits_->low) += is_low_set ? shift : -shift;
+      const bool was_plausible = !bound.excludes_interval(previous, counter);
+      Duration max_shift = shift;
+      if (!was_plausible && !bound.excludes_interval(measured, counter)) {
+        // The server has returned. Its next exchanges must not count as further shifts.
+        max_shift += std::min(measured.get_width() - path_width, kLiarWindow);
+        limits_ = measured;
+      }
+      add_shift(is_low_set ? Interval<Duration>{shift, max_shift}
+                           : Interval<Duration>{-max_shift, -shift},
+                was_plausible, counter);
+    }
+    // A long detour has moved to the other direction as a whole.
+    if (path_width / 2 > kept_width && width + shift - kept_width < path_width / 8) {
+      max_direct_width = std::max(kept_width, width + shift);
+    }
+  }
+  if (is_low_set) {
+    ends_.low.set_limit(measured.low - previous.low, path_width, max_direct_width);
+  }
+  if (is_high_set) {
+    ends_.high.set_limit(previous.high - measured.high, path_width, max_direct_width);
+  }
+  return shift > Duration::zero();
+}
+
+Duration ShiftTracker::End::get_direct_width() const {
+  return direct_width + (growth > kMinDetour ? growth : Duration{});
+}
+
+void ShiftTracker::End::set_limit(Duration movement, Duration path_width, Duration max_width) {
+  direct_width = get_direct_width();
+  // A small rise of the round trip may be delay that this direction has gained.
+  if (path_width - direct_width <= kMinDetour) {
+    direct_width = std::max(direct_width, path_width);
+  }
+  direct_width = std::min(direct_width, max_width);
+  retraction = std::max(retraction - movement, Duration{});
+  growth = {};
+}
+
+void ShiftTracker::add_shift(const Interval<Duration>& shift, bool was_plausible,
+                             CounterTime counter) {
+  expiry_ = counter + kLiarWindow;
+  if (was_plausible) {
+    if (counter >= current_range_.start + kLiarWindow || counter >= current_range_.expiry) {
+      previous_range_ = std::exchange(current_range_, {.start = counter});
+    }
+    current_range_.offsets = current_range_.offsets.extend_to(Duration{});
+    current_range_.expiry = expiry_;
+  }
+  for (OffsetRange* range : {&current_range_, &previous_range_}) {
+    range->offsets = {clamp_offset(range->offsets.low - shift.high),
+                      clamp_offset(range->offsets.high - shift.low)};
+  }
+}
+
+Interval<Duration> ShiftTracker::get_offsets(CounterTime counter) const {
+  Interval<Duration> offsets;
+  for (const OffsetRange* range : {&current_range_, &previous_range_}) {
+    offsets = counter < range->expiry ? offsets.extend_to(range->offsets) : offsets;
+  }
+  return offsets;
+}
+
+Interval<Duration> ShiftTracker::get_margin(CounterTime counter) const {
+  if (!has_margin(counter)) {
+    return {};
+  }
+  const Interval<Duration> offsets = get_offsets(counter).extend_to(
+      Interval<Duration>{}.widen_by(counter < restored_.expiry ? restored_.margin : Duration{}));
+  return {clamp_offset(offsets.low - ends_.low.retraction),
+          clamp_offset(offsets.high + ends_.high.retraction)};
+}
+
+}  // namespace curlew

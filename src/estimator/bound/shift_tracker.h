@@ -1,0 +1,97 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <optional>
+
+#include "estimator/bound/causal_bound.h"
+
+namespace curlew {
+
+/// What remains of a ShiftTracker after a gap in which the server may have shifted unobserved.
+struct SavedShifts {
+  /// The server may be at either end of its earlier offsets, so this applies in both directions.
+  Duration margin{};
+  CounterTime expiry;
+  /// Set if the path is steady, so that the next shift counts at once.
+  std::optional<Duration> steady_round_trip;
+};
+
+/// Measures how far one server's timestamps have shifted, so that liars who take turns are not
+/// counted together. See journal/shift-margins.md.
+///
+/// Invariant: the tracked interval, which is the intersection of the server's limits, is never
+/// narrower than the path's round trip, less a tolerance. An honest server on a constant route
+/// keeps that by itself, whatever it does within its advertised error. Otherwise the new limit
+/// moves the opposite one, and that movement is a shift. With its margin, the server's vote
+/// includes each offset of the last kLiarWindow at which it may have been honest.
+class ShiftTracker {
+ public:
+  ShiftTracker() = default;
+  explicit ShiftTracker(const SavedShifts& saved);
+
+  [[nodiscard]] SavedShifts save_shifts(CounterTime counter) const;
+
+  /// Returns whether `exchange`, which `bound` does not have yet, shows a shift.
+  bool add_exchange(const Exchange& exchange, const CausalBound& bound);
+
+  /// Call when the vote has dropped the server's earlier limits.
+  void handle_reset() { ends_.low.retraction = ends_.high.retraction = {}; }
+
+  /// Call when the server's last exchanges have turned out to be false.
+  void discard_limits() { limits_.reset(); }
+
+  [[nodiscard]] bool has_margin(CounterTime counter) const { return counter < expiry_; }
+
+  /// Returns how far the server's limits must move outward in the vote.
+  [[nodiscard]] Interval<Duration> get_margin(CounterTime counter) const;
+
+ private:
+  static constexpr std::size_t kRoundTripCount = 16;
+
+  struct End {
+    /// Includes any delay that the direction may have gained while no exchange set this end.
+    [[nodiscard]] Duration get_direct_width() const;
+    /// An exchange has moved this end inward by `movement`, and true time is within `max_width`.
+    void set_limit(Duration movement, Duration path_width, Duration max_width);
+
+    /// Of the interval's width, from the drift limits, since an exchange last set this end.
+    Duration growth{};
+    /// True time is within this distance of the end: the path's width, without any detour that
+    /// only the opposite direction has taken.
+    Duration direct_width = kMaxShiftOffset;
+    /// How far shifts have left the end outside the server's tightest limit.
+    Duration retraction{};
+  };
+
+  /// Earlier offsets of the server, relative to the current one.
+  struct OffsetRange {
+    Interval<Duration> offsets;
+    CounterTime start;
+    CounterTime expiry;
+  };
+
+  /// Returns by how much the round trips scatter above their minimum, which a queue may therefore
+  /// inflate, or std::nullopt if there are too few.
+  [[nodiscard]] std::optional<Duration> find_jitter() const;
+  [[nodiscard]] Duration get_min_round_trip() const;
+  /// Returns by how much an interval of `width` must widen to restore the invariant.
+  [[nodiscard]] Duration measure_shift(Duration width, Duration expected_width) const;
+  void add_shift(const Interval<Duration>& shift, bool was_plausible, CounterTime counter);
+  [[nodiscard]] Interval<Duration> get_offsets(CounterTime counter) const;
+
+  /// At `counter_`, and without declared delays.
+  std::optional<TimeInterval> limits_;
+  CounterTime counter_;
+  Interval<End> ends_;
+  /// A ring buffer.
+  std::array<Duration, kRoundTripCount> round_trips_{};
+  std::size_t added_count_ = 0;
+  /// Each takes offsets for one kLiarWindow, so that errors in the sizes of shifts do not add up.
+  OffsetRange current_range_;
+  OffsetRange previous_range_;
+  SavedShifts restored_;
+  CounterTime expiry_;
+};
+
+}  // namespace curlew
