@@ -20,6 +20,7 @@ Result<DaemonConfig> reload_config(const ConfigLoader& load_config, const Daemon
       {"hardware_timestamps", config.nics.interface_names != current.nics.interface_names},
       {"single_link", config.nics.is_single_link != current.nics.is_single_link},
       {"virtual_clock", config.nics.virtual_clock_index != current.nics.virtual_clock_index},
+      {"trust_nic_clock", config.nics.trusts_nic_clock != current.nics.trusts_nic_clock},
       {"history", config.history.is_enabled != current.history.is_enabled ||
                       config.history.max_byte_count != current.history.max_byte_count},
   });

@@ -204,6 +204,7 @@ class ConfigReader {
     read_hardware_timestamps(root.find_key("hardware_timestamps"));
     config_.nics.is_single_link = root.find_key("single_link").get_boolean(false);
     read_virtual_clock(root.find_key("virtual_clock"));
+    config_.nics.trusts_nic_clock = root.find_key("trust_nic_clock").get_boolean(false);
     config_.guards.max_forward_jump =
         read_optional_duration(root.find_key("max_forward_jump"), 10ms, 24h);
     config_.guards.requires_durable_ceiling = root.find_key("durable_ceiling").get_boolean(false);

@@ -1,5 +1,6 @@
 #include "daemon/hardware_timestamper.h"
 
+#include <fmt/ranges.h>
 #include <poll.h>
 
 #include <algorithm>
@@ -20,6 +21,11 @@ Result<TimestampingNic> open_nic(const std::string& name, const NicSettings& set
   if (settings.virtual_clock_index) {
     CURLEW_ASSIGN_OR_RETURN(const UdpSocket socket, UdpSocket::open_socket(AF_INET));
     CURLEW_RETURN_IF_ERROR(socket.enable_hardware_timestamps(get_virtual_clock(settings)));
+  } else if (!settings.trusts_nic_clock) {
+    return make_failure(
+        "{}: its timestamps are not used, because another program could step {} unnoticed; set "
+        "virtual_clock, or trust_nic_clock = true if nothing or only ptp4l adjusts that clock",
+        name, description.clock_path.string());
   }
   Result<NicClock> clock = NicClock::open_device(description.clock_path);
   if (!clock) {
@@ -42,7 +48,14 @@ std::optional<VirtualClock> get_virtual_clock(const NicSettings& settings) {
 
 NicScan scan_nics(const NicSettings& settings) {
   NicScan scan;
-  for (const std::string& name : list_physical_interfaces(settings.interface_names)) {
+  const std::vector<std::string> names = list_physical_interfaces(settings.interface_names);
+  // The kernel would convert each member's timestamps as if they were from the one clock's NIC.
+  if (settings.virtual_clock_index && names.size() > 1) {
+    scan.errors.push_back(
+        fmt::format("virtual_clock needs one physical interface, got {}", fmt::join(names, ", ")));
+    return scan;
+  }
+  for (const std::string& name : names) {
     Result<TimestampingNic> nic = open_nic(name, settings);
     if (!nic) {
       scan.errors.push_back(nic.error().message);

@@ -15,10 +15,14 @@ struct NicSettings {
   /// bond or a mirror copies outgoing packets; see journal/bug-duplicated-request-timestamp.md.
   bool is_single_link = false;
   /// N of a /dev/ptpN that is a virtual clock of the only interface, and that no program adjusts.
-  /// It makes the timestamps independent of other programs' adjustments. It is unset because a
-  /// virtual clock stops ptp4l from steering most NICs' own clocks. Set it if another program may
-  /// step the NIC's clock; see journal/bug-undone-nic-step.md.
+  /// It makes the timestamps independent of other programs' adjustments. The operator creates it,
+  /// because a virtual clock stops ptp4l from steering most NICs' own clocks.
   std::optional<int> virtual_clock_index;
+  /// The operator's declaration that no program adjusts a NIC's own clock in both directions within
+  /// one exchange. It permits timestamps without a virtual clock, and so on a bond. It is off
+  /// because no host can detect such a pair. Turn it on if nothing or only ptp4l adjusts those
+  /// clocks; see journal/bug-undone-nic-step.md.
+  bool trusts_nic_clock = false;
 
   bool operator==(const NicSettings&) const = default;
 };

@@ -5,8 +5,6 @@
 #include <cmath>
 #include <random>
 
-#include "support/open_bug.h"
-
 namespace curlew {
 namespace {
 
@@ -164,7 +162,8 @@ TEST(HostLatencyLimitTest, UndoneStepRemovesNoMoreThanTheUsualLatency) {
   }
 }
 
-TEST_F(NicClockMapTest, StepThatIsUndoneWithinAnExchange) {
+/// The documented limit of a false `trust_nic_clock`.
+TEST_F(NicClockMapTest, UndoneStepMovesOnlyItsOwnTimestampAndByAtMostItsSize) {
   const ClockReading before = read_clock();
   step_ns -= 100'000;
   const Event arrival = advance_time(500'000);
@@ -175,8 +174,17 @@ TEST_F(NicClockMapTest, StepThatIsUndoneWithinAnExchange) {
   ASSERT_TRUE(range);
   // The step is 250,000 ticks.
   const auto miss_ticks = static_cast<std::int64_t>(arrival.counter - range->latest);
-  EXPECT_OPEN_BUG(miss_ticks, testing::Le(0), testing::Le(250'000),
-                  "journal/bug-undone-nic-step.md");
+  EXPECT_GT(miss_ticks, 0);
+  EXPECT_LE(miss_ticks, 250'000);
+
+  const ClockReading next_before = read_clock();
+  const Event next_arrival = advance_time(500'000);
+  advance_time(50'000);
+  read_clock();
+  const CounterRange next_range =
+      map.locate_timestamp(next_arrival.nic_time_ns, next_before).value();
+  EXPECT_LE(next_range.earliest, next_arrival.counter);
+  EXPECT_GE(next_range.latest, next_arrival.counter);
 }
 
 }  // namespace

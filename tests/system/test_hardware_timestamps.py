@@ -22,8 +22,9 @@ from programs import BUILD_DIRECTORY, run_program, wait_until
 # The mock's latency between a software timestamp and the wire.
 HOST_LATENCY_NS = 100_000
 HWTSTAMP_FILTER_ALL, HWTSTAMP_FILTER_PTP_V2_EVENT = 1, 12
-UNDECLARED_SETTINGS = 'hardware_timestamps = ["mock0", "mock1"]\npoll_interval = "100ms"\n'
-SETTINGS = UNDECLARED_SETTINGS + "single_link = true\n"
+INTERFACE_SETTINGS = 'hardware_timestamps = ["mock0", "mock1"]\npoll_interval = "100ms"\n'
+UNTRUSTED_SETTINGS = INTERFACE_SETTINGS + "single_link = true\n"
+SETTINGS = UNTRUSTED_SETTINGS + "trust_nic_clock = true\n"
 
 
 @pytest.fixture
@@ -127,7 +128,7 @@ def test_daemon_uses_hardware_timestamps_once_the_nic_is_enabled(
 def test_transmit_timestamps_need_a_declared_single_link(
     tmp_path: Path, mock_environment: dict[str, str], addresses: list[str]
 ) -> None:
-    host = Host(tmp_path, addresses[:1], UNDECLARED_SETTINGS)
+    host = Host(tmp_path, addresses[:1], INTERFACE_SETTINGS + "trust_nic_clock = true\n")
     run_nic_command(host, mock_environment, "enable-nic").check_returncode()
     with host.start_daemon(env=mock_environment):
         host.read_checked_time()
@@ -137,10 +138,28 @@ def test_transmit_timestamps_need_a_declared_single_link(
     assert (result.returncode, "single_link" in result.stdout) == (0, True)
 
 
+def test_default_keeps_undone_steps_out_of_the_answers(
+    tmp_path: Path, mock_environment: dict[str, str], addresses: list[str]
+) -> None:
+    host = Host(tmp_path, addresses, UNTRUSTED_SETTINGS + "tolerated_liars = 0\n")
+    run_nic_command(host, mock_environment, "enable-nic").check_returncode()
+    with (
+        host.start_daemon(env={**mock_environment, "CURLEW_NIC_MOCK_UNDONE_STEPS": "1"}),
+        start_checked_readers(host.runtime_directory, 1) as readers,
+    ):
+        host.wait_for_rate()
+        wait_until(lambda: get_uses(host)[0]["reply_count"] >= 30, "30 replies")
+        readers.wait_for_answers()
+        assert all(use["transmit_count"] == use["receive_count"] == 0 for use in get_uses(host))
+        assert "trust_nic_clock" in host.run_control("status").stdout
+        result = run_nic_command(host, mock_environment, "check-nic")
+    assert (result.returncode, "virtual_clock" in result.stderr) == (1, True)
+
+
 def test_virtual_clock_keeps_undone_steps_out_of_the_answers(
     tmp_path: Path, mock_environment: dict[str, str], addresses: list[str]
 ) -> None:
-    settings = SETTINGS.replace(', "mock1"', "") + 'virtual_clock = "/dev/ptp102"\n'
+    settings = UNTRUSTED_SETTINGS.replace(', "mock1"', "") + 'virtual_clock = "/dev/ptp102"\n'
     host = Host(tmp_path, addresses, settings + "tolerated_liars = 0\n")
     run_nic_command(host, mock_environment, "enable-nic").check_returncode()
     with (
@@ -157,7 +176,7 @@ def test_virtual_clock_keeps_undone_steps_out_of_the_answers(
 def test_clock_of_another_interface_gives_software_timestamps(
     tmp_path: Path, mock_environment: dict[str, str], addresses: list[str]
 ) -> None:
-    settings = SETTINGS.replace('"mock0", ', "") + 'virtual_clock = "/dev/ptp102"\n'
+    settings = UNTRUSTED_SETTINGS.replace('"mock0", ', "") + 'virtual_clock = "/dev/ptp102"\n'
     host = Host(tmp_path, addresses[:1], settings)
     run_nic_command(host, mock_environment, "enable-nic").check_returncode()
     with host.start_daemon(env=mock_environment):

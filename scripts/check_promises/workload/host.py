@@ -202,6 +202,7 @@ class Host:
             keys |= {
                 "hardware_timestamps": ["mock0", "mock1"],
                 "single_link": True,
+                "trust_nic_clock": True,
                 "poll_interval": "250ms",
             }
         if self.plan.has_private_network:
