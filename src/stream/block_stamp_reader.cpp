@@ -31,6 +31,7 @@ class BlockStampReader final : public StampReader {
   Result<InputOrigin> read_origin() override {
     const stamp_format::BlockHeader last = read_last_header();
     totals_ = last.totals;
+    has_end_record_ = last.kind != stamp_format::BlockKind::kOrdinary;
     SourceSummary& summary = get_summary();
     summary.refused_event_count = totals_.refused_event_count;
     if (summary.is_salvaged) {  // The file's header failed its check.
@@ -241,6 +242,9 @@ class BlockStampReader final : public StampReader {
   Result<bool> open_next_block() {
     CURLEW_ASSIGN_OR_RETURN(const std::optional<LocatedBlock> block, cursor_.peek_block());
     if (!block || follows_slice(*block)) {
+      if (block && !has_end_record_) {
+        warn_of_unread_truncation();
+      }
       return false;
     }
     prefetch_blocks(block->offset);
@@ -288,6 +292,7 @@ class BlockStampReader final : public StampReader {
   BlockCursor cursor_;
   std::size_t event_id_column_;
   stamp_format::FileTotals totals_;  ///< Of the whole file.
+  bool has_end_record_ = false;
   stamp_format::ReferencePoint reference_;
   std::int64_t max_backdated_ns_ = TimeSlice::kMinNs;
   bool has_unmeasured_events_ = false;  ///< A defect hides backdated events of any time.

@@ -32,6 +32,10 @@ class CaptureStampReader final : public StampReader {
     get_summary().warnings = history_.take_defects();
     InputOrigin origin{.source = history_.get_state_directory(), .capture_start_ns = time_ns};
     if (has_packet) {
+      // A packet's block in pcapng adds 32 bytes, padding and options.
+      constexpr std::uint64_t kMaxOverhead = 64;
+      const std::uint64_t size = get_file().get_size();
+      origin.last_packet = {size - std::min(size, last_packet_size_ + kMaxOverhead), size};
       origin.content_key = {fmt::format("{} {}", history_.get_host_name(), time_ns)};
     }
     return origin;
@@ -99,15 +103,17 @@ class CaptureStampReader final : public StampReader {
     // read_events() stops at the same defect, and reports it.
     for (std::size_t number = 1; const auto packet = capture.read_packet().value_or(std::nullopt);
          ++number) {
+      last_packet_size_ = packet->bytes.size();
       detector.add_packet(packet->interface_index, packet->time_ns);
       if (steps.has_unobserved_interval()) {
         reversals_.add_packet(number, packet->interface_index, packet->time_ns);
       }
     }
-    has_mixed_clocks_ = detector.has_mixed_clocks(steps);
-    if (has_mixed_clocks_) {
-      get_summary().errors.push_back(fmt::format("{}: no packet has an interval: {}",
-                                                 file.get_path(), MixedClockDetector::kCause));
+    if (const auto cause =
+            detector.find_refusal_cause(steps, file.get_raw_input().get_modification_ns())) {
+      has_mixed_clocks_ = true;
+      get_summary().errors.push_back(
+          fmt::format("{}: no packet has an interval: {}", file.get_path(), *cause));
     }
     if (!read_result && read_result.error().kind == ErrorKind::kFailure) {
       return tl::unexpected(read_result.error());
@@ -195,6 +201,7 @@ class CaptureStampReader final : public StampReader {
   CaptureProgress progress_;
   CaptureReversals reversals_;
   bool has_mixed_clocks_ = false;
+  std::uint64_t last_packet_size_ = 0;
   std::uint64_t packet_count_ = 0;
   std::uint64_t unknown_count_ = 0;
   std::optional<std::string_view> slew_warning_;

@@ -44,6 +44,9 @@ Result<std::shared_ptr<RawInput>> RawInput::open_path(const std::string& path) {
   input->identity_ = {status.st_dev, status.st_ino};
   input->is_pipe_ = !S_ISREG(status.st_mode) || ::lseek(descriptor.get(), 0, SEEK_CUR) != 0;
   input->size_ = input->is_pipe_ ? 0 : status.st_size;
+  if (!input->is_pipe_ && status.st_mtim.tv_sec >= 0 && status.st_mtim.tv_sec <= UINT32_MAX) {
+    input->modification_ns_ = status.st_mtim.tv_sec * 1'000'000'000 + status.st_mtim.tv_nsec;
+  }
   // Descriptors are allocated from 0 upward. The reserve is for pipes and for the threads' reads.
   constexpr rlim_t kReservedDescriptorCount = 256;
   rlimit limit{};

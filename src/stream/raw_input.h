@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <utility>
@@ -41,6 +42,8 @@ class RawInput {
   [[nodiscard]] bool is_pipe() const { return is_pipe_; }
   /// Requires !is_pipe().
   [[nodiscard]] std::uint64_t get_size() const { return size_; }
+  /// Is empty for a pipe, also once it is stored.
+  [[nodiscard]] std::optional<std::int64_t> get_modification_ns() const { return modification_ns_; }
 
  private:
   static constexpr std::size_t kPipePrefixSize = 16;
@@ -56,6 +59,7 @@ class RawInput {
   bool is_pipe_ = false;
   bool has_readahead_ = true;
   std::uint64_t size_ = 0;
+  std::optional<std::int64_t> modification_ns_;
   std::string pipe_prefix_;  ///< The first bytes that were read from a pipe.
   std::unique_ptr<ScratchFile> stored_pipe_;
 };

@@ -52,11 +52,11 @@ class RecordStampReader final : public StampReader {
     // read_events() reports a defect.
     first_record_ = decode_record(get_input().peek_bytes(sizeof(StampRecord)).value_or(""));
     const StampRecord end = decode_record(get_file().read_suffix(sizeof end).value_or(""));
+    has_end_record_ = end.earliest_distance_ns == StampRecord::kEnd;
     InputOrigin origin = identify_by_end(end);
     // A finished file without an identifier is from release 0.2.0 or earlier.
     origin.content_key = {get_host_key(), get_record_offset(version_, 0),
-                          !origin.fingerprint.empty() ||
-                              (version_ > 1 && end.earliest_distance_ns != StampRecord::kEnd)};
+                          !origin.fingerprint.empty() || (version_ > 1 && !has_end_record_)};
     return origin;
   }
 
@@ -295,6 +295,9 @@ class RecordStampReader final : public StampReader {
   /// In a unity build, GCC would otherwise call emplace_back() for each event.
   [[gnu::flatten]] Result<bool> read_records(EventBatch& batch, std::uint64_t max_record_count) {
     if (record_index_ >= end_index_) {
+      if (!has_end_record_) {
+        warn_of_unread_truncation();
+      }
       return false;
     }
     prefetch_slice();
@@ -402,6 +405,7 @@ class RecordStampReader final : public StampReader {
   std::size_t event_id_column_;
   std::uint32_t header_checksum_ = 0;
   bool is_series_continued_ = false;
+  bool has_end_record_ = false;
   std::uint64_t header_writer_id_ = 0;  ///< 0 if the header has none.
   StampRecord first_record_;
   std::uint64_t record_index_ = 0;

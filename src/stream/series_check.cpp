@@ -122,6 +122,32 @@ void check_file_numbers(std::span<const NumberedInput> series, std::uint64_t sta
   }
 }
 
+/// tcpdump -C and dumpcap -b filesize start a file once a packet has crossed their limit, so such a
+/// file nearly always has a successor. The limit lies in the last packet of `previous`. Without
+/// one, it is a multiple of tcpdump's unit.
+bool has_reached_size_limit(const ByteRange& last, const std::optional<ByteRange>& previous) {
+  constexpr std::uint64_t kLimitUnit = 1'000'000;
+  return previous ? last.end_offset >= kLimitUnit && last.end_offset > previous->begin_offset &&
+                        last.begin_offset < previous->end_offset
+                  : last.begin_offset / kLimitUnit != last.end_offset / kLimitUnit;
+}
+
+void check_last_capture(std::vector<NumberedInput> series) {
+  // The ring of tcpdump -W reuses the numbers.
+  std::ranges::stable_sort(series, {}, [](const NumberedInput& numbered) {
+    return numbered.input->origin.capture_start_ns;
+  });
+  const IdentifiedInput& last = *series.back().input;
+  if (has_reached_size_limit(last.origin.last_packet,
+                             series.size() > 1
+                                 ? std::optional{series.end()[-2].input->origin.last_packet}
+                                 : std::nullopt)) {
+    last.add_warning(
+        "the file ends at a size limit for rotation, so the output probably lacks the packets of a "
+        "later file");
+  }
+}
+
 void check_capture_series(const std::string& series_name, std::vector<NumberedInput> series,
                           DirectoryIndex& directories) {
   std::uint64_t start_index = 0;
@@ -130,7 +156,11 @@ void check_capture_series(const std::string& series_name, std::vector<NumberedIn
     series.erase(repeated.begin(), repeated.end());
     start_index = directories.list_indices(series_name, true).contains(0) ? 0 : 1;
   }
-  check_file_numbers(series, start_index, directories.find_end_index(series_name, true));
+  const std::uint64_t end_index = directories.find_end_index(series_name, true);
+  check_file_numbers(series, start_index, end_index);
+  if (end_index <= series.back().index + 1) {
+    check_last_capture(std::move(series));
+  }
 }
 
 /// Warns of each writer that was never closed, and whose successor took its next file number.

@@ -25,6 +25,13 @@ Result<> StampReader::salvage_after(const Error& defect) {
   return {};
 }
 
+void StampReader::warn_of_unread_truncation() {
+  summary_.warnings.push_back(fmt::format(
+      "{}: the end record is missing: the file is truncated or still being written, so the slice "
+      "lacks any of its events that were appended late",
+      file_.get_path()));
+}
+
 void StampReader::record_end(const std::string& defect) {
   // A defect of the compression also ends the decoded bytes early, or damages salvaged ones.
   const bool is_compression_cause =

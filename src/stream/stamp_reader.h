@@ -21,6 +21,11 @@ struct ContentKey {
   bool refuses_copy = false;  ///< A copy is an error, and not a warning.
 };
 
+struct ByteRange {
+  std::uint64_t begin_offset = 0;
+  std::uint64_t end_offset = 0;
+};
+
 /// What an input tells about its origin.
 struct InputOrigin {
   std::string source;                        ///< The name of its writer in the output.
@@ -34,6 +39,8 @@ struct InputOrigin {
   stamp_format::ReferencePoint first_estimate;  ///< Of the writer, if it had one by the file's end.
   /// Of a capture: the time of its first packet.
   std::optional<std::int64_t> capture_start_ns;
+  ByteRange
+      last_packet;  ///< Of a capture: contains its last packet's record, and ends with the file.
   std::optional<ContentKey> content_key;  ///< Empty if the contents need no comparison.
 };
 
@@ -145,6 +152,9 @@ class StampReader {
   /// Returns `defect` unless MergeOptions::salvages is set. In that case the summary gets the
   /// defect, the later events are uncertain, and the caller continues after the damage.
   [[nodiscard]] Result<> salvage_after(const Error& defect);
+  /// Call if a slice ends before the point at which the input is truncated. The lost end can have
+  /// an event that is later than any before it, and so belongs in the slice.
+  void warn_of_unread_truncation();
   /// Call before appending an event whose last byte was just read.
   void check_salvaged_bytes() { summary_.is_salvaged |= file_.is_salvaging(); }
 

@@ -126,13 +126,19 @@ TEST_F(DamagedStampsTest, TruncationInsideTheVersionStopsNoOtherInput) {
   }
 }
 
-TEST_F(DamagedStampsTest, OnlyASliceThatReachesATruncationReportsIt) {
-  const std::string contents = encode_events(InputFormat::kVersion3);
-  paths = {directory.write_file("feed", contents.substr(0, contents.size() / 2))};
-  merge_files({.slice = {.last_ns = 10'000}});
-  EXPECT_EQ(summary.sources[0].defect, "");
-  merge_files({.slice = {.first_ns = 10'001}});
-  EXPECT_THAT(summary.sources[0].defect, testing::HasSubstr("truncated"));
+TEST_F(DamagedStampsTest, EverySliceReportsATruncation) {
+  for (const InputFormat format : {InputFormat::kVersion2, InputFormat::kVersion3}) {
+    const std::string contents = encode_events(format);
+    paths = {directory.write_file("feed", contents)};
+    merge_files({.slice = {.last_ns = 10'000}});
+    EXPECT_THAT(summary.sources[0].warnings, testing::IsEmpty());
+    paths = {directory.write_file("feed", contents.substr(0, contents.size() / 2))};
+    merge_files({.slice = {.last_ns = 10'000}});
+    EXPECT_EQ(summary.sources[0].defect, "");
+    EXPECT_THAT(summary.sources[0].warnings, testing::ElementsAre(testing::HasSubstr("truncated")));
+    merge_files({.slice = {.first_ns = 10'001}});
+    EXPECT_THAT(summary.sources[0].defect, testing::HasSubstr("truncated"));
+  }
 }
 
 TEST_F(DamagedStampsTest, OmitsARecordOfVersion2ThatAPowerLossTore) {

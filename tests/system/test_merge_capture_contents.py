@@ -1,6 +1,7 @@
 """Tests `curlewctl merge` and `restamp` on captures with secrets or with a second clock."""
 
 import csv
+import os
 import random
 import struct
 from pathlib import Path
@@ -77,6 +78,29 @@ def test_no_interval_for_a_mix_of_system_times_and_tai(
         assert (result.returncode, "two clocks" in result.stderr) == (2, True)
         rows = csv.DictReader(result.stdout.splitlines())
         assert [row["time_ns"] + row["wide_earliest_ns"] for row in rows] == [""] * expected_count
+
+
+@pytest.mark.parametrize("command", ["merge", "restamp"])
+@pytest.mark.parametrize(
+    ("offset_ns", "write_delay_ns", "is_refused"),
+    [
+        pytest.param(TAI_OFFSET_NS, 0, True, id="busy"),
+        pytest.param(TAI_OFFSET_NS, 30 * SECOND_NS, True, id="closed_later"),
+        pytest.param(0, -2 * SECOND_NS, False, id="rounded"),
+        pytest.param(TAI_OFFSET_NS, 60 * SECOND_NS, False, id="documented_limit"),
+    ],
+)
+def test_modification_time_shows_a_capture_that_is_wholly_on_tai(
+    tmp_path: Path, command: str, offset_ns: int, write_delay_ns: int, is_refused: bool
+) -> None:
+    write_history(tmp_path, Block(0, 100))
+    packets = [(START_NS + offset_ns + index, make_frame("")) for index in range(3)]
+    (tmp_path / "feed").write_bytes(encode_pcap(packets))
+    os.utime(tmp_path / "feed", ns=(0, START_NS + write_delay_ns))
+    result = run_program("curlewctl", command, *OPTIONS, "feed", cwd=tmp_path)
+    assert (result.returncode, "TAI" in result.stderr) == (2 * is_refused, is_refused)
+    rows = csv.DictReader(result.stdout.splitlines())
+    assert any(row["time_ns"] + row["wide_earliest_ns"] for row in rows) != is_refused
 
 
 @pytest.mark.parametrize("command", ["merge", "restamp"])

@@ -158,6 +158,7 @@ Result<> restamp_capture(const RestampOptions& options, InputFile file) {
   CURLEW_RETURN_IF_ERROR(
       check_output_extension("restamp", options.output_path.value_or(""), kExtensions));
   const bool is_regular_file = !file.get_raw_input().is_pipe();
+  const std::optional<std::int64_t> modification_ns = file.get_raw_input().get_modification_ns();
   CaptureFile capture(std::move(file), options.output_path);
   RestampTable table(fmt::format(",{},{}", kPacketColumn, kSystemTimeColumn));
   Result<> read_result;
@@ -168,8 +169,9 @@ Result<> restamp_capture(const RestampOptions& options, InputFile file) {
   CURLEW_ASSIGN_OR_RETURN(
       IndexedHistory history,
       read_input_and_history(options, ValueKind::kSystemTime, is_regular_file, read_table));
-  if (table.get_clock_detector().has_mixed_clocks(history.get_clock_steps())) {
-    return make_input_error("{}: {}", options.input_path, MixedClockDetector::kCause);
+  if (const auto cause = table.get_clock_detector().find_refusal_cause(history.get_clock_steps(),
+                                                                       modification_ns)) {
+    return make_input_error("{}: {}", options.input_path, *cause);
   }
   BatchRestamper restamper(std::move(history));
   CURLEW_ASSIGN_OR_RETURN(const std::size_t unconverted_count,
