@@ -1,1 +1,1 @@
-curlew_add_library(curlew_estimator curlew_bound curlew_carried curlew_point curlew_common)
+curlew_add_library(curlew_estimator curlew_bound curlew_carried curlew_quiet curlew_point curlew_common)

@@ -7,6 +7,7 @@
 #include "estimator/carried/carried_bound.h"
 #include "estimator/point/point_estimator.h"
 #include "estimator/point/served_time.h"
+#include "estimator/quiet/quiet_bound.h"
 
 namespace curlew {
 namespace {
@@ -14,9 +15,14 @@ namespace {
 /// Returns null unless `settings` ask for such a bound.
 std::unique_ptr<DetourBound> make_detour_bound(const EstimatorSettings& settings,
                                                const point::ClockView& clock) {
-  return settings.route_floors.is_enabled()
-             ? std::make_unique<point::carried::CarriedBound>(settings, clock)
-             : nullptr;
+  switch (settings.route_floors.mode) {
+    case RouteFloorsMode::kCarried:
+      return std::make_unique<point::carried::CarriedBound>(settings, clock);
+    case RouteFloorsMode::kQuietDirection:
+      return std::make_unique<quiet::QuietBound>(settings);
+    default:
+      return nullptr;
+  }
 }
 
 /// Joins the layers. The proved bound never reads the estimate, which is clamped into it. A
@@ -46,9 +52,12 @@ class FeedForwardEstimator final : public Estimator {
     const std::optional<Bound> bound = bound_estimator_.update_bound(now);
     const std::uint64_t contradiction_count = bound_estimator_.get_contradiction_count();
     if (std::exchange(contradiction_count_, contradiction_count) != contradiction_count) {
-      point_estimator_.handle_counter_discontinuity();
+      handle_lost_bound();
     }
     if (!bound) {
+      if (detour_bound_) {
+        detour_bound_->handle_lost_bound();
+      }
       return std::nullopt;
     }
     Estimate estimate = point_estimator_.update_estimate(*bound);
@@ -71,7 +80,7 @@ class FeedForwardEstimator final : public Estimator {
 
   void handle_counter_discontinuity() override {
     bound_estimator_.handle_counter_discontinuity();
-    point_estimator_.handle_counter_discontinuity();
+    handle_lost_bound();
   }
 
   bool reconfigure(const EstimatorSettings& settings, const StateIndexes& state_indexes) override {
@@ -100,7 +109,7 @@ class FeedForwardEstimator final : public Estimator {
     bound_estimator_.retract_exchanges(server_index, counter);
     const std::optional<BoundSnapshot> after = bound_estimator_.get_snapshot();
     if (!before || !after) {
-      point_estimator_.handle_counter_discontinuity();
+      handle_lost_bound();
       return;
     }
     const TimeInterval hull = before->time.extend_to(after->time);
@@ -108,7 +117,8 @@ class FeedForwardEstimator final : public Estimator {
                                          to_microseconds(before->time.low - hull.low)};
     point_estimator_.widen_bounds(margins_us);
     if (detour_bound_) {
-      detour_bound_->retract_proofs(counter, margins_us, point_estimator_.get_clock_view());
+      detour_bound_->retract_proofs(server_index, counter, margins_us,
+                                    point_estimator_.get_clock_view());
     }
   }
 
@@ -157,10 +167,17 @@ class FeedForwardEstimator final : public Estimator {
     point_estimator_.set_listener(detour_bound_.get());
   }
 
+  void handle_lost_bound() {
+    point_estimator_.handle_counter_discontinuity();
+    if (detour_bound_) {
+      detour_bound_->handle_lost_bound();
+    }
+  }
+
   /// Call after a replay. `corrected_servers` now have a larger error.
   void correct_estimate(std::bitset<kMaxServerCount> corrected_servers, CounterTime now) {
     if (!bound_estimator_.get_snapshot()) {
-      point_estimator_.handle_counter_discontinuity();
+      handle_lost_bound();
     } else if (detour_bound_) {
       // That bound rests on proofs that can be older than the window.
       std::vector<std::optional<MinDelays>> min_delays(settings_.server_count);
@@ -173,7 +190,7 @@ class FeedForwardEstimator final : public Estimator {
               detour_bound_->apply_correction(min_delays, now, point_estimator_.get_clock_view())) {
         point_estimator_.widen_bounds(*margins_us);
       } else {
-        point_estimator_.handle_counter_discontinuity();
+        handle_lost_bound();
       }
     }
   }

@@ -69,8 +69,8 @@ std::optional<OffsetLimits> CarriedBound::apply_correction(
   return margins_us;
 }
 
-void CarriedBound::retract_proofs(CounterTime start, const OffsetLimits& margins_us,
-                                  const ClockView& clock) {
+void CarriedBound::retract_proofs(std::size_t /*server_index*/, CounterTime start,
+                                  const OffsetLimits& margins_us, const ClockView& clock) {
   if (clock.origin != nullptr) {
     interval_.retract_proofs(clock.origin->get_time_s(start), margins_us);
   }

@@ -20,7 +20,7 @@ class CarriedBound final : public DetourBound {
   [[nodiscard]] std::optional<OffsetLimits> apply_correction(
       std::span<const std::optional<MinDelays>> min_delays, CounterTime now,
       const ClockView& clock) override;
-  void retract_proofs(CounterTime start, const OffsetLimits& margins_us,
+  void retract_proofs(std::size_t server_index, CounterTime start, const OffsetLimits& margins_us,
                       const ClockView& clock) override;
 
   void handle_tracking_start(double time_s) override;

@@ -1,0 +1,1 @@
+curlew_add_library(curlew_quiet curlew_point curlew_common)

@@ -1,0 +1,52 @@
+#include "estimator/quiet/served_bound.h"
+
+#include "estimator/point/clock_origin.h"
+
+namespace curlew::quiet {
+namespace {
+
+/// The next update usually comes within this time.
+constexpr double kUpdateIntervalS = 1.2;
+constexpr double kMaxErrorUs = 1000;
+/// An end is served at least this many margins away, up to kMaxPaddedErrorUs, because the
+/// difference covers a violation of the assumption. The rest of 1 ms outlasts a daemon's restart.
+constexpr double kPaddedMarginCount = 3;
+constexpr double kMaxPaddedErrorUs = 850;
+
+double get_next_growth_us(const Estimate& estimate, const Bound& bound) {
+  return kUpdateIntervalS * 1e-3 *
+         std::max(estimate.rate.ppb - bound.min_rate.ppb, bound.max_rate.ppb - estimate.rate.ppb);
+}
+
+}  // namespace
+
+std::optional<Bound> select_served_bound(const Estimate& estimate, const OffsetLimits& limits,
+                                         double margin_us) {
+  const Bound& proved = estimate.proved_bound;
+  const Pair proved_errors_us{to_microseconds(proved.latest - estimate.time),
+                              to_microseconds(estimate.time - proved.earliest)};
+  const double max_proved_error_us = kMaxErrorUs - get_next_growth_us(estimate, proved);
+  if (std::ranges::max(proved_errors_us) <= max_proved_error_us) {
+    return proved;
+  }
+  Bound bound = proved;
+  bound.min_rate = std::clamp(point::to_rate(limits.slopes.limits_ppm[kForward]), proved.min_rate,
+                              estimate.rate);
+  bound.max_rate = std::clamp(point::to_rate(-limits.slopes.limits_ppm[kReverse]), estimate.rate,
+                              proved.max_rate);
+  for (const std::size_t end : kDirections) {
+    const double error_us = std::max(limits.limits_us[end],
+                                     std::min(kPaddedMarginCount * margin_us, kMaxPaddedErrorUs));
+    if (!(std::min(error_us, proved_errors_us[end]) < kMaxErrorUs)) {
+      return std::nullopt;
+    }
+    if (error_us < proved_errors_us[end]) {
+      (end == kForward ? bound.latest : bound.earliest) =
+          estimate.time + round_to_duration(1e3 * kDirectionSigns[end] * error_us);
+      bound.route_compensated = true;
+    }
+  }
+  return bound.route_compensated ? bound : proved;
+}
+
+}  // namespace curlew::quiet
