@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <chrono>
 #include <cstddef>
 #include <cstdint>
 #include <filesystem>
@@ -91,6 +92,22 @@ class CURLEW_EXPORT Clock {
   std::size_t convert_counters(std::span<const std::uint64_t> counters, std::span<Stamp> stamps,
                                std::span<ClockStatus> statuses) const noexcept;
 
+  /// Returns an instant that certainly had not arrived when the call began. It is no estimate of
+  /// the time, and can be below an earlier result. This call and the next three use the proved
+  /// interval at any width. Without one there is no timestamp, and both tests are false.
+  [[nodiscard]] std::optional<std::int64_t> get_commit_timestamp() const noexcept;
+
+  /// Returns whether true time is certainly after `time_ns`.
+  [[nodiscard]] bool has_passed(std::int64_t time_ns) const noexcept;
+
+  /// Returns whether true time was certainly before `time_ns` when the call began.
+  [[nodiscard]] bool has_not_arrived(std::int64_t time_ns) const noexcept;
+
+  /// Returns true once has_passed(time_ns), or false after `timeout`. It sleeps, and spins for at
+  /// most the last 0.2 ms.
+  [[nodiscard]] bool wait_until_passed(std::int64_t time_ns,
+                                       std::chrono::nanoseconds timeout) const noexcept;
+
   /// Looks for the page file now, with system calls, and returns the outcome.
   PageState attach_page() const;
 
@@ -180,6 +197,8 @@ class CURLEW_EXPORT Clock {
     SharedMemory::store(thread_last_answer.time_ns, answer.time_ns);
   }
   [[nodiscard, gnu::visibility("hidden")]] Attachments& get_attachments() const noexcept;
+  [[nodiscard, gnu::visibility("hidden")]] std::optional<Stamp> read_proved_interval()
+      const noexcept;
   [[gnu::visibility("hidden")]] bool retry_attachment() const noexcept;
   [[gnu::visibility("hidden")]] void store_current_page() const noexcept;
 

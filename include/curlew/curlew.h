@@ -64,6 +64,25 @@ CURLEW_EXPORT uint64_t curlew_read_counter(curlew_clock* clock);
 CURLEW_EXPORT size_t curlew_convert_counters(curlew_clock* clock, const uint64_t* counters,
                                              size_t count, curlew_stamp* stamps, uint8_t* statuses);
 
+/* The next four functions use the proved interval at any width, so they also work while
+ * curlew_now() has no answer. Without such an interval there is no timestamp, and the tests give 0.
+ *
+ * Returns 0 and an instant that certainly had not arrived when the call began, or else
+ * CURLEW_UNSYNCHRONIZED and 0. It is no estimate of the time, and can be below an earlier result.
+ */
+CURLEW_EXPORT int curlew_get_commit_timestamp(curlew_clock* clock, int64_t* time_ns);
+
+/* Returns 1 if true time is certainly after `time_ns`, and otherwise 0. */
+CURLEW_EXPORT int curlew_has_passed(curlew_clock* clock, int64_t time_ns);
+
+/* Returns 1 if true time was certainly before `time_ns` when the call began, and otherwise 0. */
+CURLEW_EXPORT int curlew_has_not_arrived(curlew_clock* clock, int64_t time_ns);
+
+/* Returns 1 once curlew_has_passed() does, or 0 after `timeout_ns`. A signal does not end the wait.
+ * It sleeps, and spins for at most the last 0.2 ms. */
+CURLEW_EXPORT int curlew_wait_until_passed(curlew_clock* clock, int64_t time_ns,
+                                           int64_t timeout_ns);
+
 /* Converts recent CLOCK_REALTIME timestamps, such as those of SO_TIMESTAMPING and libpcap. One
  * thread at a time may use it. */
 typedef struct curlew_converter curlew_converter;

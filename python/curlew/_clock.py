@@ -1,13 +1,18 @@
 import array
 import ctypes
+import datetime
 import enum
 import os
+import time
 import weakref
 from collections.abc import Iterable
 from typing import NamedTuple
 
 from curlew._handle import Handle
-from curlew._library import CReading, CStamp, encode_path, library
+from curlew._library import CReading, CStamp, check_signed, encode_path, library
+
+# Python runs signal handlers only between two calls of the library.
+MAX_WAIT_STEP_NS = 50_000_000
 
 
 class Status(enum.Enum):
@@ -72,6 +77,38 @@ class Clock:
             reading.rate_bound_ppb,
             bool(reading.route_compensated),
         )
+
+    def get_commit_timestamp(self) -> int | None:
+        """Returns an instant that certainly had not arrived when the call began.
+
+        This call and the next three use the proved interval at any width. Without one there is no
+        timestamp, and both tests are false.
+        """
+        time_ns = ctypes.c_int64()
+        status = library.curlew_get_commit_timestamp(self._handle, time_ns)
+        return time_ns.value if status == 0 else None
+
+    def has_passed(self, time_ns: int) -> bool:
+        """Returns whether true time is certainly after `time_ns`."""
+        check_signed("time_ns", time_ns)
+        return bool(library.curlew_has_passed(self._handle, time_ns))
+
+    def has_not_arrived(self, time_ns: int) -> bool:
+        """Returns whether true time was certainly before `time_ns` when the call began."""
+        check_signed("time_ns", time_ns)
+        return bool(library.curlew_has_not_arrived(self._handle, time_ns))
+
+    def wait_until_passed(self, time_ns: int, timeout: datetime.timedelta) -> bool:
+        """Returns True once has_passed(time_ns), or False after `timeout`."""
+        check_signed("time_ns", time_ns)
+        deadline_ns = time.monotonic_ns() + timeout // datetime.timedelta(microseconds=1) * 1000
+        while True:
+            remaining_ns = max(deadline_ns - time.monotonic_ns(), 0)
+            step_ns = min(remaining_ns, MAX_WAIT_STEP_NS)
+            if library.curlew_wait_until_passed(self._handle, time_ns, step_ns):
+                return True
+            if step_ns == remaining_ns:
+                return False
 
     def read_counter(self) -> int:
         """Returns the raw counter, for convert_counters()."""

@@ -46,6 +46,22 @@ size_t curlew_convert_counters(curlew_clock* clock, const uint64_t* counters, si
                                  {reinterpret_cast<curlew::ClockStatus*>(statuses), count});
 }
 
+int curlew_get_commit_timestamp(curlew_clock* clock, int64_t* time_ns) {
+  const std::optional<std::int64_t> timestamp_ns = clock->get_commit_timestamp();
+  *time_ns = timestamp_ns.value_or(0);
+  return timestamp_ns ? 0 : CURLEW_UNSYNCHRONIZED;
+}
+
+int curlew_has_passed(curlew_clock* clock, int64_t time_ns) { return clock->has_passed(time_ns); }
+
+int curlew_has_not_arrived(curlew_clock* clock, int64_t time_ns) {
+  return clock->has_not_arrived(time_ns);
+}
+
+int curlew_wait_until_passed(curlew_clock* clock, int64_t time_ns, int64_t timeout_ns) {
+  return clock->wait_until_passed(time_ns, std::chrono::nanoseconds{timeout_ns});
+}
+
 struct curlew_converter : curlew::SystemTimeConverter {
   using SystemTimeConverter::SystemTimeConverter;
 };

@@ -1,0 +1,2 @@
+curlew_add_program(commit_wait_benchmark curlew_client curlew_platform)
+target_include_directories(commit_wait_benchmark PRIVATE ${PROJECT_SOURCE_DIR}/tests)
