@@ -18,6 +18,6 @@
 - **Cost.** A host that restarts in a month's last 40 s before its quorum of denials needs final ones. Each leap second adds two saves.
 - **Limits.** If no save succeeds, a restart forgets a cancellation from before the last 40 s until a quorum denies again; that needs more false announcers than may lie.
   A daemon without an estimate holds a dispute of its inherited segment in memory only, until 1.1 s before midnight.
-- **Tests.** In `tests/host/leap_second_test.cpp`, those with `Unsaved` in their names, `AdoptionIsSavedAtOnce` and `ExpiredPageSupersedesABoundFromBeforeTheLeapSecond`.
+- **Tests.** In `tests/host/leap_restart_test.cpp` and `leap_announcement_test.cpp`, those with `Unsaved` in their names, `AdoptionIsSavedAtOnce` and `ExpiredPageSupersedesABoundFromBeforeTheLeapSecond`.
   Without the fix, 19 of their 23 cases fail; those of the lost page pass.
 - **Open.** A model developer reproduced the second limit in virtual time: after a second crash, the inherited page answers 1 s wrong past midnight. It has no fix and no expected failure.

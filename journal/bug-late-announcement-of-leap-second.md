@@ -12,7 +12,7 @@
   Requiring final denials at every month end: each restart across an ordinary one would lose 3 s of answers.
 - **Cost.** Beside a false announcer, a host that is down or hears fewer than three denials in those 5 s has no answers from 1 s before midnight until it acquires time again.
 - **Limit.** A host that hears three denials in the last 40 s and then nothing has the same packets with and without a leap second. Those three count as liars.
-- **Tests.** `LateAnnouncementTest`, whose ten cases fail without the fix, and `FalseAnnouncementTest` in `tests/host/leap_second_test.cpp`.
+- **Tests.** `LateAnnouncementTest`, whose ten cases fail without the fix, and `FalseAnnouncementTest` in `tests/host/leap_announcement_test.cpp`.
 
 ## Restarts
 

@@ -9,5 +9,5 @@
 - **Fix.** The leap state is updated before the guards, and so is the alarm `quorum_lost`, which stayed active. The first dated bound selects the month end
   that follows its oldest exchange. Only the bound's earliest time completes a leap second, because no guard now filters the estimate first.
 - **Cost.** A host whose acquisition spans a month end acquires once more.
-- **Tests.** `LeapSecondDuringWaitTest`, `LimitsWithoutAQuorumDoNotCrossALeapSecond` and `LeapTrackerTest` in `tests/host/leap_second_test.cpp`;
+- **Tests.** `LeapSecondDuringWaitTest`, `LimitsWithoutAQuorumDoNotCrossALeapSecond` and `LeapTrackerTest` in `tests/host/leap_unsynchronized_test.cpp`;
   `QuorumWhoseTimeIsRefusedClearsTheQuorumLostAlarm` in `tests/host/page_update_test.cpp`.
