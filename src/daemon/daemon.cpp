@@ -9,7 +9,6 @@
 #include "daemon/history_output.h"
 #include "daemon/nic_monitor.h"
 #include "daemon/nts_session_output.h"
-#include "daemon/runtime_link.h"
 #include "daemon/status_log.h"
 #include "daemon/trace_output.h"
 
@@ -129,10 +128,12 @@ void Daemon::send_packet(std::size_t server_index, FlowId flow_id, ByteView pack
 
 void Daemon::start_save(ByteView encoded_calibration) {
   // Only a host that has passed the wait for a moved page saves.
-  std::ignore = storage_.get_worker().post_task(
-      [runtime = config_.runtime_directory, state = config_.state_directory] {
-        link_runtime_directory(runtime, state);
-      });
+  if (needs_runtime_link_) {
+    std::ignore = storage_.get_worker().post_task(
+        [runtime = config_.runtime_directory, state = config_.state_directory] {
+          link_runtime_directory(runtime, state);
+        });
+  }
   storage_.start_save(encoded_calibration, [this](const Result<>& result) {
     host_->handle_save_result(result, read_event_counter());
     next_status_time_ = {};

@@ -13,6 +13,7 @@
 #include "daemon/output.h"
 #include "daemon/page_settings.h"
 #include "daemon/published_page.h"
+#include "daemon/runtime_link.h"
 #include "daemon/server_links.h"
 #include "daemon/signal_receiver.h"
 #include "daemon/state_storage.h"
@@ -106,6 +107,7 @@ class Daemon final : private HostActions {
   PageWriter page_writer_;
   PageSettingsFile page_settings_{config_};
   DistrustFile distrust_file_{config_.runtime_directory};
+  bool needs_runtime_link_ = needs_runtime_link(config_.runtime_directory);
   SecureNonceSource nonce_source_;
   StateStorage storage_;
   HostSettings host_settings_;

@@ -44,6 +44,29 @@ TEST_F(RuntimeLinkTest, TellsAMoveFromADeletionAndFromAnotherPath) {
   }
 }
 
+TEST_F(RuntimeLinkTest, CopyOfTheStateDirectoryProvesNoDeletion) {
+  link_runtime_directory(runtime_directory, state_directory);
+  std::filesystem::copy(state_directory, root.get_path() / "copy");
+  std::filesystem::remove_all(state_directory);
+  std::filesystem::rename(root.get_path() / "copy", state_directory);
+  replace_runtime_directory();
+  EXPECT_TRUE(may_have_moved(runtime_directory, state_directory));
+  link_runtime_directory(runtime_directory, state_directory);
+  EXPECT_FALSE(may_have_moved(runtime_directory, state_directory));
+}
+
+/// The documented limit: this is what a first start finds.
+TEST_F(RuntimeLinkTest, EmptyStateDirectoryHidesAMoveUntilTheNextSave) {
+  link_runtime_directory(runtime_directory, state_directory);
+  std::filesystem::remove(state_directory / "runtime-link");
+  replace_runtime_directory();
+  EXPECT_FALSE(may_have_moved(runtime_directory, state_directory));
+  link_runtime_directory(runtime_directory, state_directory);
+  std::filesystem::remove_all(moved_directory);
+  replace_runtime_directory();
+  EXPECT_TRUE(may_have_moved(runtime_directory, state_directory));
+}
+
 TEST_F(RuntimeLinkTest, FailedLinkLeavesADeletionUnproved) {
   // No file system links a directory.
   std::filesystem::create_directories(runtime_directory / "runtime-link" / "child");

@@ -1,5 +1,7 @@
 // The order of served time across a backward jump of the counter.
 
+#include <random>
+
 #include "host/jump_fixture.h"
 
 namespace curlew {
@@ -115,6 +117,46 @@ TEST_F(JumpInvariantTest, UndetectedCounterJumpWithinADowntimeKeepsTheOrder) {
       EXPECT_GE(read_clock().time_ns, last_time_ns);
     }
   }
+}
+
+TEST_F(JumpInvariantTest, UndetectedCounterJumpKeepsTheOrderThroughASecondCrash) {
+  std::mt19937 random(39);
+  for (int trial = 0; trial < 20; ++trial) {
+    set_server_errors(6, 0s);
+    reboot_machine(10min);
+    synchronize_host();
+    expected_error.reset();
+    kill_host();
+    run_for(20s);
+    const std::int64_t last_time_ns = std::exchange(last_served_time_ns, 0);
+    counter_origin -= Duration{10s}.count();
+    set_server_errors(6, -1s * static_cast<int>(1 + random() % 9));
+    start_host();
+    for (int step = 0; step < 5000 && read_clock().has_time(); ++step) {
+      run_for(1ms);
+    }
+    ASSERT_FALSE(read_clock().has_time());
+    run_for(10ms * static_cast<int>(random() % 50));
+    restart_host();
+    EXPECT_LT(run_until_answer(), 3min);
+    ASSERT_GE(read_clock().time_ns, last_time_ns) << trial;
+  }
+}
+
+/// The documented limit: to the new daemon, this is a downtime of 10 s.
+TEST_F(JumpInvariantTest, EqualJumpsOfTheCounterAndAllServersRepeatOnlyThatTime) {
+  kill_host();
+  run_for(20s);
+  const std::int64_t last_time_ns = std::exchange(last_served_time_ns, 0);
+  counter_origin -= Duration{10s}.count();
+  set_server_errors(6, -10s);
+  expected_error = -10s;
+  start_host();
+  run_for(9s);
+  ASSERT_TRUE(read_clock().has_time());
+  EXPECT_LT(read_clock().time_ns, last_time_ns);
+  run_for(1100ms);
+  EXPECT_GT(read_clock().time_ns, last_time_ns);
 }
 
 }  // namespace
