@@ -11,6 +11,7 @@ HostSettings Daemon::make_host_settings() const {
       .envelope = config_.envelope,
       .route_floors = config_.route_floors,
       .is_relay = config_.is_relay,
+      .is_single_link = config_.nics.is_single_link,
       .poll_interval = config_.poll_interval,
       .min_poll_interval = config_.min_poll_interval,
       .tolerated_liars = config_.tolerated_liars,

@@ -91,6 +91,8 @@ struct RestoreContext {
   StateIndexes saved_server_indexes;
   /// The version of the calibration file that held the state.
   std::uint32_t format_version = kCalibrationVersion;
+  /// The declared delays on which the saved state may rest, by saved server index.
+  std::vector<MinDelays> min_delays;
 };
 
 /// Exchanges in, estimates out. Deterministic, free of I/O, and not thread-safe.

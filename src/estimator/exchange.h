@@ -60,6 +60,9 @@ struct Exchange {
   /// The reply's own claim, from which `max_error` gave `root_distance`. If it is unset,
   /// `root_distance` rests on no declaration.
   std::optional<AdvertisedError> advertised_error;
+  /// Without the `single_link` declaration, the request may have left this long before
+  /// `counter_send`.
+  Duration declared_send_latency{};
 
   /// Returns whether the timestamps and `root_distance` are in the ranges above.
   [[nodiscard]] bool is_in_range() const {

@@ -8,10 +8,6 @@
 namespace curlew {
 namespace {
 
-MinDelays get_used_delays(const SavedServer& server) {
-  return server.declaration_state == DeclarationState::kTrusted ? server.min_delays : MinDelays{};
-}
-
 /// Calibrations before version 6 have `max_error` without a healthy state.
 bool implies_declarations(const SavedServer& current, const SavedServer& previous) {
   return get_used_delays(current).forward >= get_used_delays(previous).forward &&
@@ -23,6 +19,10 @@ bool implies_declarations(const SavedServer& current, const SavedServer& previou
 }
 
 }  // namespace
+
+MinDelays get_used_delays(const SavedServer& server) {
+  return server.declaration_state == DeclarationState::kTrusted ? server.min_delays : MinDelays{};
+}
 
 bool BoundAssumptions::is_implied_by(const BoundAssumptions& current,
                                      const StateIndexes& state_indexes) const {

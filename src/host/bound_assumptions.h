@@ -8,6 +8,9 @@
 
 namespace curlew {
 
+/// Returns the declared delays of `server`, or zero unless they are trusted.
+[[nodiscard]] MinDelays get_used_delays(const SavedServer& server);
+
 /// The settings under which an earlier bound was computed, and on which the page may rest.
 struct BoundAssumptions {
   std::vector<SavedServer> servers;

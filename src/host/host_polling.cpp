@@ -129,17 +129,22 @@ bool Host::State::add_measurement(std::size_t server_index, const Measurement& m
                                   CounterTime now) {
   ServerState& server = servers.get_server(server_index);
   const CounterScale& scale = timekeeper.get_scale();
-  const Exchange exchange{.server_index = server_index,
-                          .counter_send = scale.to_counter_time(measurement.counter_send),
-                          .server_receive = measurement.server_receive,
-                          .server_transmit = measurement.server_transmit,
-                          .counter_receive = scale.to_counter_time(measurement.counter_receive),
-                          .root_distance = *server.root_distance,
-                          .min_delays = server.settings.min_delays,
-                          .poll_interval = get_poll_interval(server_index),
-                          .advertised_error = get_advertised_error(measurement)};
+  Exchange exchange{.server_index = server_index,
+                    .counter_send = scale.to_counter_time(measurement.counter_send),
+                    .server_receive = measurement.server_receive,
+                    .server_transmit = measurement.server_transmit,
+                    .counter_receive = scale.to_counter_time(measurement.counter_receive),
+                    .root_distance = *server.root_distance,
+                    .min_delays = server.settings.min_delays,
+                    .poll_interval = get_poll_interval(server_index),
+                    .advertised_error = get_advertised_error(measurement)};
+  if (settings.is_single_link) {
+    exchange.declared_send_latency =
+        exchange.counter_send -
+        scale.to_counter_time(measurement.counter_send - measurement.send_latency);
+  }
   // A reply that waited in the socket during a long pause is too old to vote.
-  if (now - exchange.counter_send > kLiarWindow) {
+  if (now - exchange.counter_send + exchange.declared_send_latency > kLiarWindow) {
     return false;
   }
   identities.record_exchange(server_index, now);

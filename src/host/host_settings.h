@@ -70,6 +70,8 @@ struct HostSettings {
   RouteFloors route_floors;
   /// Accepts only original sources, and publishes segments that `curlew-server --relay` serves.
   bool is_relay = false;
+  /// Whether transmit timestamps may rest on the `single_link` declaration.
+  bool is_single_link = false;
   /// Mean time between two requests to one server.
   Duration poll_interval = std::chrono::seconds{1};
   /// The shortest mean time between them while faster polls narrow the bound; unset for the

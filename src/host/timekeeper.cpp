@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <cmath>
+#include <iterator>
 
 #include "common/duration_text.h"
+#include "host/bound_assumptions.h"
 
 namespace curlew {
 namespace {
@@ -26,11 +28,14 @@ bool restore_estimator(Estimator& estimator, const ResumePlan& plan,
                        const StateIndexes& state_indexes, CounterTime now) {
   const Calibration& calibration = *plan.calibration;
   ByteReader reader(calibration.estimator_state);
+  RestoreContext context{.is_same_boot = plan.is_same_counter_run,
+                         .now = now,
+                         .saved_server_indexes = state_indexes,
+                         .format_version = calibration.format_version};
+  std::ranges::transform(calibration.servers, std::back_inserter(context.min_delays),
+                         get_used_delays);
   return (calibration.format_version <= kCalibrationVersion &&
-          estimator.restore_state(reader, {.is_same_boot = plan.is_same_counter_run,
-                                           .now = now,
-                                           .saved_server_indexes = state_indexes,
-                                           .format_version = calibration.format_version})) ||
+          estimator.restore_state(reader, context)) ||
          (calibration.estimator_rate && estimator.restore_rate(*calibration.estimator_rate));
 }
 

@@ -201,6 +201,8 @@ ReplyStatus ClientAssociation::measure_reply(ByteView bytes, std::uint64_t count
                  .stratum = header->stratum,
                  .request_index = request->index,
                  .answered_request_index = request->index};
+  measurement.send_latency =
+      measurement.counter_send - std::min(request->counter_send, measurement.counter_send);
   measurement.reply_flag = {measurement.counter_send, measurement.server_receive, header->leap};
   read_root_distance(*header, trailer->fine_root_field, measurement);
   if (header->receive == 0 || header->transmit == 0 || counter_receive < measurement.counter_send) {
@@ -246,6 +248,7 @@ ReplyStatus ClientAssociation::advance_interleaved_state(const Request& request,
   }
   // Of the four timestamps, only server_transmit comes from this reply.
   measurement.counter_send = completed->measurement.counter_send;
+  measurement.send_latency = completed->measurement.send_latency;
   measurement.server_receive = completed->measurement.server_receive;
   measurement.counter_receive = completed->measurement.counter_receive;
   measurement.request_index = completed->measurement.request_index;

@@ -59,6 +59,8 @@ struct Measurement {
   bool is_fed_by_curlew = false;
   /// Whether the source has no error bound of its own that a protocol proves, as with PTP.
   bool rests_on_declaration = false;
+  /// The ticks by which a transmit timestamp made `counter_send` later than the request's own.
+  std::uint64_t send_latency = 0;
   /// The value of get_request_count() just after this exchange's request was made.
   std::uint64_t request_index = 0;
   /// That of the request which the reply answers. In interleaved mode it is a later one.

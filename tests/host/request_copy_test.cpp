@@ -80,6 +80,36 @@ TEST_P(CopyBesideLiarsTest, OneCopiedPathMakesNoAnswerWrong) {
   EXPECT_EQ(unanswered_probe_count, 0);
 }
 
+class UndeclaredBoundWithCopiesTest : public RequestCopyTest {
+ protected:
+  [[nodiscard]] bool needs_undeclared_bound() const override { return true; }
+
+  void handle_undeclared_bound(const std::optional<UndeclaredBound>& bound) override {
+    ASSERT_TRUE(bound);
+    ++bound_count;
+    miss_count += bound->earliest > get_utc() || bound->latest < get_utc() ? 1 : 0;
+  }
+
+  int bound_count = 0;
+  int miss_count = 0;
+};
+
+TEST_F(UndeclaredBoundWithCopiesTest, HoldsWithoutAnyDuplicate) {
+  settings.is_single_link = true;
+  servers[4].server_error = servers[5].server_error = -150us;
+  synchronize_host();
+  has_copy = is_original_lost = true;
+  copied_server_count = 1;
+  expected_error.reset();
+  run_for(1min);
+  kill_host();
+  start_host();
+  run_for(1min);
+  EXPECT_LT(UnixTime{Duration{read_clock().latest_ns}}, true_time);
+  EXPECT_GT(bound_count, 100);
+  EXPECT_EQ(miss_count, 0);
+}
+
 TEST_F(RequestCopyTest, CarriedAnswersOutlastCopiesInADetour) {
   settings.route_floors = kCarriedRouteFloors;
   synchronize_host();

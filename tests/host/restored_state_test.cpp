@@ -85,6 +85,21 @@ TEST_F(RestoredStateTest, Version6CalibrationResumesTheBoundInItsBoot) {
   expect_resumed_bound("host/fixtures/calibration-v6-shifted-server", 6);
 }
 
+TEST_F(RestoredStateTest, DisproofByAFirstExchangeDropsAnInheritedInterval) {
+  expect_resumed_bound("host/fixtures/calibration-v5-shifted-server", 5);
+  settings.servers[0].min_delays = {150us, 150us};
+  restart_host();
+  host->request_save(read_counter());
+  run_for(1s);
+  restart_host();
+  run_for(2s);
+  ASSERT_TRUE(read_clock().has_time());
+  servers[0].is_reachable = true;
+  run_for(5s);
+  ASSERT_EQ(get_status().servers[0].declaration_state, DeclarationState::kDisproved);
+  EXPECT_FALSE(read_clock().has_time());
+}
+
 void expect_complete_estimator_state(const std::string& fixture_name) {
   SCOPED_TRACE(fixture_name);
   const Calibration saved = decode_calibration(read_fixture(fixture_name)).value();

@@ -326,6 +326,8 @@ bool BoundEstimator::restore_state(ByteReader& reader, const RestoreContext& con
   }
   // The monitors cannot tell how far a server has shifted since the saved exchanges.
   log.open_round.reset_servers.set();
+  // An inherited interval has no exchanges that show its declarations.
+  min_delays_ = select_states(context.min_delays, context.saved_server_indexes, server_count);
   for (const VoteRound& round : log.rounds) {
     for (const Exchange& exchange : round.exchanges) {
       min_delays_[exchange.server_index] = exchange.min_delays;

@@ -11,6 +11,7 @@ constexpr TimeInterval kUnboundedTime{UnixTime::min(), UnixTime::max()};
 /// A `max_error` above the advertised root distance stays, because it only widens the limits.
 Exchange remove_declarations(Exchange exchange) {
   exchange.min_delays = {};
+  exchange.counter_send -= exchange.declared_send_latency;
   if (exchange.advertised_error) {
     exchange.root_distance =
         std::max(exchange.root_distance, exchange.advertised_error->root_distance);

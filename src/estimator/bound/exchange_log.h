@@ -59,7 +59,7 @@ struct ExchangeLog {
     return inherited_bounds.empty() ? start : inherited_bounds.front().start;
   }
 
-  /// Whether the bound may rest on a `min_delay` or a `max_error`.
+  /// Whether the bound may rest on a `min_delay`, a `max_error` or `single_link`.
   [[nodiscard]] bool has_declaration() const;
 
   /// Removes the server's exchanges from the open round, and those of earlier rounds from its vote.
@@ -111,7 +111,7 @@ struct ExchangeLog {
 
 /// Whether a declaration narrows the limits of `exchange`.
 [[nodiscard]] inline bool is_declared(const Exchange& exchange) {
-  return exchange.min_delays != MinDelays{} ||
+  return exchange.min_delays != MinDelays{} || exchange.declared_send_latency > Duration::zero() ||
          (exchange.advertised_error &&
           (exchange.advertised_error->rests_on_declaration ||
            exchange.advertised_error->root_distance > exchange.root_distance));

@@ -57,6 +57,7 @@ void visit_tagged_fields(MaybeConst<Exchange> auto& exchange, auto&& visitor) {
   visitor(7, exchange.min_delays.forward);
   visitor(8, exchange.min_delays.reverse);
   visitor(9, exchange.advertised_error);
+  visitor(10, exchange.declared_send_latency);
 }
 
 void visit_tagged_fields(MaybeConst<VoteRound> auto& round, auto&& visitor) {
@@ -142,6 +143,7 @@ bool is_valid_exchange(const Exchange& exchange, const Interval<CounterTime>& co
          kServerTimes.contains(exchange.server_transmit) &&
          kErrors.contains(exchange.root_distance) && counters.contains(exchange.counter_send) &&
          counters.contains(exchange.counter_receive) &&
+         Interval<Duration>{{}, kLiarWindow}.contains(exchange.declared_send_latency) &&
          kDelays.contains(exchange.min_delays.forward) &&
          kDelays.contains(exchange.min_delays.reverse) &&
          (!exchange.advertised_error || kErrors.contains(exchange.advertised_error->root_distance));
