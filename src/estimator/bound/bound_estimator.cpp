@@ -361,7 +361,7 @@ EstimatorDiagnostics BoundEstimator::get_diagnostics(CounterTime now) const {
     if (const std::optional<TimeInterval> interval = bound.get_source_interval(index, now)) {
       source.earliest = interval->low;
       source.latest = interval->high;
-      source.shift_margin = find_margin(index, now).get_width();
+      source.shift_margin = monitors_[index].get_shifts().get_margin(now).get_width();
     }
   }
   return diagnostics;
