@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <cstdio>
+#include <exception>
 #include <thread>
 #include <vector>
 
@@ -56,7 +58,7 @@ bool measure_waits(TestPage& page, const Clock& clock, std::int64_t width_ns) {
 }  // namespace
 }  // namespace curlew
 
-int main() {
+int main() try {
   const curlew::TemporaryDirectory directory;
   curlew::TestPage page(directory.get_path());
   const curlew::Clock clock(directory.get_path());
@@ -67,4 +69,7 @@ int main() {
     }
   }
   return 0;
+} catch (const std::exception& error) {
+  std::fputs(error.what(), stderr);
+  return 1;
 }
