@@ -1,52 +1,19 @@
 #include "daemon/client_transport.h"
 
-#include <algorithm>
 #include <utility>
-#include <vector>
 
-#include "daemon/hardware_timestamper.h"
+#include "daemon/ptp_transport.h"
+#include "daemon/request_log.h"
 #include "ntp/packet.h"
-#include "platform/udp/datagram_batch.h"
 
 namespace curlew {
 namespace {
-
-/// A pair of requests, and the pair before it. An older request's reply has no kernel timestamps.
-constexpr std::size_t kRecordedRequestCount = 4;
-
-struct SentRequest {
-  Bytes bytes;
-  TransportSample sample_before_send;
-  std::uint64_t counter_send = 0;
-  bool has_kernel_timestamp = false;
-  HardwareTimestamper::Readings nic_readings_before_send;
-  std::optional<HardwareTimestamp> hardware_time;
-};
 
 bool is_reply_to(ByteView reply_bytes, ByteView request_bytes) {
   const std::optional<NtpHeader> reply = decode_header(reply_bytes);
   const std::optional<NtpHeader> request = decode_header(request_bytes);
   return reply && request &&
          (reply->origin == request->transmit || reply->origin == request->receive);
-}
-
-/// `frame` has link, IP and UDP headers before its payload.
-bool is_frame_of(ByteView frame, ByteView request_bytes) {
-  return std::ranges::equal(frame.last(std::min(frame.size(), request_bytes.size())),
-                            request_bytes);
-}
-
-/// The sockets of one thread share these, which keeps them in the cache.
-struct TransportBuffers {
-  ReceiveBatch replies{1};
-  /// Separate, because a late timestamp is read while the reply is held.
-  ReceiveBatch timestamps{1};
-  SendBatch requests{1};
-};
-
-TransportBuffers& get_transport_buffers() {
-  thread_local TransportBuffers buffers;
-  return buffers;
 }
 
 class KernelTransport final : public ClientTransport {
@@ -61,42 +28,17 @@ class KernelTransport final : public ClientTransport {
   }
 
   bool send_request(ByteView bytes) override {
-    if (requests_.size() < kRecordedRequestCount) {
-      requests_.emplace_back();
-    }
-    std::ranges::rotate(requests_, requests_.end() - 1);
-    SentRequest& request = requests_.front();
-    request.bytes.assign(bytes.begin(), bytes.end());
-    HardwareTimestamper* const timestamper = clocks_.hardware_timestamper.get();
-    SendBatch& send_batch = get_transport_buffers().requests;
-    send_batch.add_datagram(
-        bytes, server_address_,
-        {.request_timestamp = true,
-         .request_hardware_timestamp =
-             timestamper != nullptr && timestamper->get_settings().is_single_link});
-    if (timestamper != nullptr) {
-      request.hardware_time.reset();
-      request.nic_readings_before_send = timestamper->read_clocks(clocks_);
-    }
-    request.sample_before_send = clocks_.take_sample();
-    request.counter_send = request.sample_before_send.reading.counter.latest;
-    request.has_kernel_timestamp = false;
-    if (send_batch.send_datagrams(socket_) != 0) {
-      return false;
-    }
-    // The timestamp is usually queued already, and reading it now saves a wake-up.
-    read_transmit_timestamps();
-    return true;
+    return requests_.send_request(socket_, server_address_, clocks_, bytes);
   }
 
   std::optional<ReceivedReply> receive_reply() override {
-    read_transmit_timestamps();
-    const auto datagrams = get_transport_buffers().replies.receive_datagrams(socket_);
-    if (datagrams.empty()) {
+    requests_.read_transmit_timestamps(socket_, clocks_);
+    const ReceivedDatagram* const received = receive_datagram(socket_);
+    if (received == nullptr) {
       return std::nullopt;
     }
-    const ReceivedDatagram& datagram = datagrams.front();
-    const SentRequest* const request = find_request(datagram.bytes, is_reply_to);
+    const ReceivedDatagram& datagram = *received;
+    const SentRequest* const request = requests_.find_request(datagram.bytes, is_reply_to);
     if (request == nullptr) {
       return ReceivedReply{.bytes = datagram.bytes, .counter_receive = clocks_.read_counter()};
     }
@@ -122,7 +64,7 @@ class KernelTransport final : public ClientTransport {
     const std::optional<CounterRange> arrival = locate_timestamp(datagram.hardware_time);
     if (arrival && !request.hardware_time && timestamper.get_settings().is_single_link) {
       timestamper.wait_for_timestamp(get_descriptor(), [&] {
-        read_transmit_timestamps();
+        requests_.read_transmit_timestamps(socket_, clocks_);
         return request.hardware_time.has_value();
       });
     }
@@ -134,36 +76,10 @@ class KernelTransport final : public ClientTransport {
              counters.has_hardware_send, counters.has_hardware_receive};
   }
 
-  [[nodiscard]] SentRequest* find_request(ByteView packet, bool (*is_match)(ByteView, ByteView)) {
-    const auto match = std::ranges::find_if(
-        requests_, [&](const SentRequest& request) { return is_match(packet, request.bytes); });
-    return match != requests_.end() ? &*match : nullptr;
-  }
-
-  void read_transmit_timestamps() {
-    while (true) {
-      const auto datagrams =
-          get_transport_buffers().timestamps.receive_transmit_timestamps(socket_);
-      if (datagrams.empty()) {
-        return;
-      }
-      const ReceivedDatagram& datagram = datagrams.front();
-      SentRequest* const request = find_request(datagram.bytes, is_frame_of);
-      if (request != nullptr && datagram.hardware_time) {
-        request->hardware_time = datagram.hardware_time;
-      } else if (request != nullptr && !std::exchange(request->has_kernel_timestamp, true)) {
-        // Stacked devices each report the request, and only the first precedes every copy.
-        request->counter_send =
-            clocks_.locate_packet(datagram.kernel_time, request->sample_before_send).earliest;
-      }
-    }
-  }
-
   UdpSocket socket_;
   SocketAddress server_address_;
   TransportClocks clocks_;
-  /// The latest first.
-  std::vector<SentRequest> requests_;
+  RequestLog requests_;
 };
 
 }  // namespace
@@ -171,6 +87,12 @@ class KernelTransport final : public ClientTransport {
 Result<std::unique_ptr<ClientTransport>> open_kernel_transport(const SocketAddress& server_address,
                                                                TransportClocks clocks,
                                                                const TransportOptions& options) {
+  if (options.kind == SourceKind::kPtp) {
+    return open_ptp_transport(server_address, std::move(clocks), options);
+  }
+  if (options.kind == SourceKind::kPhc) {
+    return open_ptp4l_transport(std::move(clocks), options);
+  }
   CURLEW_ASSIGN_OR_RETURN(UdpSocket socket,
                           UdpSocket::open_connected_socket(
                               server_address, {.use_kernel_timestamps = true, .dscp = options.dscp},

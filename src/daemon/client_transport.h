@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <filesystem>
 #include <memory>
 #include <optional>
 
@@ -9,6 +10,7 @@
 #include "daemon/timestamp_conversion.h"
 #include "host/polling/flow_id.h"
 #include "platform/udp/socket_address.h"
+#include "ptp/ptp_settings.h"
 
 namespace curlew {
 
@@ -41,6 +43,11 @@ class ClientTransport {
   [[nodiscard]] virtual bool carries_all_flows() const { return false; }
   virtual void set_flow_id(FlowId /*flow_id*/) {}
 
+  /// Whether packets arrive while no request is outstanding.
+  [[nodiscard]] virtual bool receives_unsolicited_packets() const { return false; }
+  /// Whether it has received the replies to another PTP client. The owner must then close it.
+  [[nodiscard]] virtual bool has_port_conflict() const { return false; }
+
   /// Returns false, with `errno` set, if the kernel did not accept the request.
   virtual bool send_request(ByteView bytes) = 0;
 
@@ -51,10 +58,13 @@ struct TransportOptions {
   std::uint8_t dscp = 0;
   /// With port 0. If unset, the kernel selects the address.
   std::optional<SocketAddress> source_address;
+  SourceKind kind = SourceKind::kNtp;
+  /// For SourceKind::kPhc: the socket of ptp4l, which replaces the server's address.
+  std::filesystem::path socket_path;
 };
 
 /// Plain NTP over UDP, with kernel timestamps where the network driver supplies them, and hardware
-/// timestamps if `clocks` has a timestamper.
+/// timestamps if `clocks` has a timestamper. For the other kinds, see ptp_transport.h.
 [[nodiscard]] Result<std::unique_ptr<ClientTransport>> open_kernel_transport(
     const SocketAddress& server_address, TransportClocks clocks,
     const TransportOptions& options = {});

@@ -9,6 +9,7 @@
 #include <memory>
 
 #include "common/text.h"
+#include "daemon/ptp_config.h"
 #include "estimator/exchange.h"
 #include "ntp/packet.h"
 
@@ -115,7 +116,9 @@ bool names_same_server(const TomlValue& table, const TomlValue& earlier, const T
                       normalize_address_value(
                           source.is_present() ? source : find_address_key(root, "source_address"))};
   };
-  return get_path(table) == get_path(earlier);
+  return get_path(table) == get_path(earlier) &&
+         (!table.find_key("protocol").is_present() ||
+          read_source_kind(table) == read_source_kind(earlier));
 }
 
 void add_servers(const TomlValue& file_root, ConfigFiles& files) {
@@ -174,7 +177,10 @@ std::string read_server_name(const TomlValue& table) {
     return to_lower_case(trim_whitespace(find_address_key(table, key).get_string()));
   };
   const std::string source = read_text("source_address");
-  const std::string default_name = read_text("address") + (source.empty() ? "" : " from " + source);
+  const std::string default_name =
+      to_lower_case(table.find_key("phc").get_string(read_text("address"))) +
+      (read_source_kind(table) == SourceKind::kPtp ? " (ptp)" : "") +
+      (source.empty() ? "" : " from " + source);
   return std::string(trim_whitespace(table.find_key("name").get_string(default_name)));
 }
 

@@ -126,6 +126,10 @@ void Daemon::send_packet(std::size_t server_index, FlowId flow_id, ByteView pack
   needs_address_update_ = needs_address_update_ || link.needs_address_update();
 }
 
+void Daemon::read_hardware_clock(std::size_t server_index, const PhcRequest& request) {
+  links_[server_index].get_clock_reader()->start_read(request);
+}
+
 void Daemon::start_save(ByteView encoded_calibration) {
   // Only a host that has passed the wait for a moved page saves.
   if (needs_runtime_link_) {
@@ -224,7 +228,10 @@ LinkEnvironment Daemon::make_link_environment() {
   return {.log = log_,
           .completions = completions_,
           .open_transport = open_transport,
-          .nts_clients = &nts_clients_};
+          .nts_clients = &nts_clients_,
+          .open_hardware_clock = [this](const PhcPaths& paths) {
+            return context_.platform.open_hardware_clock(paths, clocks_);
+          }};
 }
 
 void Daemon::add_outputs() {
@@ -331,6 +338,7 @@ void Daemon::handle_events() {
   }
   if (is_ready(kCompletions)) {
     completions_.run_completions();
+    deliver_clock_readings();
     needs_address_update_ = true;
   }
   if (pending_config_ &&
@@ -392,6 +400,15 @@ void Daemon::receive_reply(std::size_t server_index, int descriptor) {
                          reply->counter_send);
   }
   needs_address_update_ = needs_address_update_ || links_[server_index].needs_address_update();
+}
+
+void Daemon::deliver_clock_readings() {
+  for (std::size_t index = 0; index < links_.size(); ++index) {
+    ClockReader* const reader = links_[index].get_clock_reader();
+    if (const auto reading = reader != nullptr ? reader->take_reading() : std::nullopt) {
+      host_->handle_clock_reading(index, *reading, read_event_counter());
+    }
+  }
 }
 
 void Daemon::check_counter_kind() {

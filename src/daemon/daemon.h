@@ -53,6 +53,7 @@ class Daemon final : private HostActions {
 
  private:
   void send_packet(std::size_t server_index, FlowId flow_id, ByteView packet) override;
+  void read_hardware_clock(std::size_t server_index, const PhcRequest& request) override;
   void start_save(ByteView encoded_calibration) override;
   void write_distrust_record(ByteView record) override { distrust_file_.set_record(record); }
   void handle_exchange(const Exchange& exchange) override;
@@ -83,6 +84,7 @@ class Daemon final : private HostActions {
   void copy_lookups_to_settings();
   void log_config_warnings();
   void receive_reply(std::size_t server_index, int descriptor);
+  void deliver_clock_readings();
   void check_counter_kind();
   /// Recreates deleted files of the runtime directory. Fails only if no later call can succeed.
   [[nodiscard]] Result<> check_runtime_files();

@@ -23,6 +23,7 @@
 #include "ntp/key_file.h"
 #include "platform/nic_clock.h"
 #include "platform/udp/udp_socket.h"
+#include "ptp/message.h"
 
 namespace curlew {
 namespace {
@@ -65,13 +66,15 @@ bool has_unbracketed_port(const std::string& text) {
   const Result<SocketAddress> prefix =
       parse_socket_address(fmt::format("[{}]", text.substr(0, text.rfind(':'))), 0);
   const auto port = parse_integer<std::uint16_t>(text.substr(text.rfind(':') + 1));
-  return !parse_socket_address(text, 0) ||
-         (prefix && port && (port == kNtpPort || port == kNtsKeyPort || prefix->is_loopback()));
+  return !parse_socket_address(text, 0) || (prefix && port &&
+                                            (port == kNtpPort || port == kNtsKeyPort ||
+                                             port == kPtpEventPort || prefix->is_loopback()));
 }
 
-Result<ServerConfig> parse_server(std::string_view address_text) {
+Result<ServerConfig> parse_server(std::string_view address_text,
+                                  std::uint16_t default_port = kNtpPort) {
   CURLEW_ASSIGN_OR_RETURN(const std::string name, parse_name(address_text));
-  CURLEW_ASSIGN_OR_RETURN(const HostAndPort address, parse_host_and_port(name, kNtpPort));
+  CURLEW_ASSIGN_OR_RETURN(const HostAndPort address, parse_host_and_port(name, default_port));
   if (has_unbracketed_port(name)) {
     return make_input_error(R"(address "{}" must have the form [IPV6] or [IPV6]:PORT)", name);
   }
@@ -96,6 +99,14 @@ Result<SocketAddress> parse_source_address(std::string_view text) {
   return address;
 }
 
+/// Returns whether the two entries are the NTP and the PTP service of one address.
+bool is_same_appliance(const ServerConfig& ntp_server, const ServerConfig& ptp_server) {
+  return ntp_server.address.port == kNtpPort && ptp_server.kind == SourceKind::kPtp &&
+         ptp_server.address.port == kPtpEventPort &&
+         normalize_address({ntp_server.address.host, kPtpEventPort}) ==
+             ptp_server.get_address_text();
+}
+
 Result<> add_server(ServerConfig server, std::vector<ServerConfig>& servers) {
   if (servers.size() == kMaxServerCount) {
     return make_input_error("the limit is {} servers", kMaxServerCount);
@@ -115,6 +126,11 @@ Result<> add_server(ServerConfig server, std::vector<ServerConfig>& servers) {
     }
     for (const auto& [first, second] :
          {std::tie(std::as_const(server), other), std::tie(other, std::as_const(server))}) {
+      if (is_same_appliance(first, second) && (first.group.empty() || second.group.empty())) {
+        return make_input_error(
+            "{} and {} are one machine, which has only one vote; give both the same group",
+            first.name, second.name);
+      }
       if (needs_group(first.make_identity(), second.make_identity())) {
         return make_input_error(
             "{} has only an IPv6 address and {} only an IPv4 address, so they may be one machine. "
@@ -375,9 +391,17 @@ class ConfigReader {
   }
 
   void read_server(const TomlValue& table) {
-    const TomlValue address = table.require_key("address", normalize_address_value);
-    ServerConfig server =
-        check_result(address, parse_server(address.get_string())).value_or(ServerConfig{});
+    const SourceKind kind = read_source_kind(table);
+    reject_foreign_keys(table, kind);
+    const TomlValue address = kind == SourceKind::kPhc
+                                  ? table.find_key("phc")
+                                  : table.require_key("address", normalize_address_value);
+    ServerConfig server;
+    if (kind != SourceKind::kPhc) {
+      const std::uint16_t port = kind == SourceKind::kPtp ? kPtpEventPort : kNtpPort;
+      server = check_result(address, parse_server(address.get_string(), port)).value_or(server);
+    }
+    server.kind = kind;
     const TomlValue source_address = find_address_key(table, "source_address");
     server.source_address =
         source_address.is_present() ? read_source_address(source_address) : source_address_;
@@ -397,10 +421,14 @@ class ConfigReader {
     server.min_delays = read_min_delays(table);
     server.max_error =
         read_optional_duration(table.find_key("max_error"), 1ns, kMaxDeclaredDuration);
-    server.healthy_state = read_healthy_state(table, purpose_ == ConfigPurpose::kDaemon);
-    server.association.key = read_key(table.find_key("key"));
-    server.nts = read_nts(table, server);
-    server.association.use_interleaved_mode = table.find_key("interleaved").get_boolean(true);
+    if (kind == SourceKind::kNtp) {
+      server.healthy_state = read_healthy_state(table, purpose_ == ConfigPurpose::kDaemon);
+      server.association.key = read_key(table.find_key("key"));
+      server.nts = read_nts(table, server);
+      server.association.use_interleaved_mode = table.find_key("interleaved").get_boolean(true);
+    } else {
+      read_ptp_keys(table, server);
+    }
     check_result(address, add_server(std::move(server), config_.servers));
   }
 
@@ -413,7 +441,9 @@ class ConfigReader {
 
 }  // namespace
 
-std::string ServerConfig::get_address_text() const { return normalize_address(address); }
+std::string ServerConfig::get_address_text() const {
+  return kind == SourceKind::kPhc ? address.host : normalize_address(address);
+}
 
 ServerIdentity ServerConfig::make_identity() const {
   const std::string text = get_address_text();
@@ -421,7 +451,8 @@ ServerIdentity ServerConfig::make_identity() const {
           .configured_address = text,
           .source_address = get_source_text(),
           .group = group,
-          .lookup = {parse_socket_address(text, 0) ? Addresses{text} : Addresses{}}};
+          .lookup = {kind == SourceKind::kPhc || parse_socket_address(text, 0) ? Addresses{text}
+                                                                               : Addresses{}}};
 }
 
 std::vector<std::size_t> DaemonConfig::get_vote_indexes() const {

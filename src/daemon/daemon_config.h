@@ -10,8 +10,10 @@
 
 #include "common/result.h"
 #include "curlew/clock_page.h"
+#include "daemon/client_transport.h"
 #include "daemon/guard_config.h"
 #include "daemon/nic_settings.h"
+#include "daemon/ptp_config.h"
 #include "estimator/estimator.h"
 #include "estimator/route_floors.h"
 #include "estimator/server_error.h"
@@ -29,11 +31,12 @@ inline constexpr auto kLogLevelNames = std::to_array<std::string_view>({"info", 
 
 struct ServerConfig {
   std::string name;
+  /// The host of a hardware clock is the resolved path of its device.
   HostAndPort address;
   AssociationSettings association;
   MinDelays min_delays;
   std::optional<Duration> max_error;
-  /// Set if `max_error` is, except for ConfigPurpose::kSurvey.
+  /// Of an NTP server: set if `max_error` is, except for ConfigPurpose::kSurvey.
   std::optional<HealthyState> healthy_state;
   /// In lower case; empty if the server is in no group.
   std::string group;
@@ -41,8 +44,12 @@ struct ServerConfig {
   std::optional<SocketAddress> source_address;
   /// If set, every request and reply must have NTS.
   std::optional<NtsSettings> nts;
+  SourceKind kind = SourceKind::kNtp;
+  PtpSettings ptp;
+  PhcPaths phc_paths;
 
-  [[nodiscard]] bool is_authenticated() const { return nts || association.key; }
+  /// No packet can forge the time of a hardware clock that does not follow ptp4l.
+  [[nodiscard]] bool is_authenticated() const { return nts || association.key || !ptp.uses_ptp4l; }
   /// Returns the same text for all spellings of one numeric address or DNS name.
   [[nodiscard]] std::string get_address_text() const;
   /// Returns an empty string without a `source_address`.
@@ -90,6 +97,9 @@ struct DaemonConfig {
   std::filesystem::path chrony_config = "/etc/chrony/conf.d/curlew.conf";
   HistoryConfig history;
 
+  [[nodiscard]] TransportOptions make_transport_options(const ServerConfig& server) const {
+    return {dscp, server.source_address, server.kind, server.phc_paths.ptp4l_socket};
+  }
   /// Returns each server's vote. Lookups can show that there are fewer.
   [[nodiscard]] std::vector<std::size_t> get_vote_indexes() const;
   [[nodiscard]] std::size_t get_vote_count() const {

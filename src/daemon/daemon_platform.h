@@ -5,6 +5,7 @@
 #include <string>
 
 #include "daemon/client_transport.h"
+#include "daemon/hardware_clock.h"
 #include "platform/machine.h"
 #include "platform/posix_file_system.h"
 
@@ -31,6 +32,12 @@ class DaemonPlatform {
       const SocketAddress& server_address, const TransportClocks& clocks,
       const TransportOptions& options) {
     return open_kernel_transport(server_address, clocks, options);
+  }
+
+  /// A worker thread calls the result.
+  [[nodiscard]] virtual std::unique_ptr<HardwareClock> open_hardware_clock(
+      const PhcPaths& paths, const TransportClocks& clocks) {
+    return open_kernel_clock(paths, clocks);
   }
 };
 

@@ -26,7 +26,9 @@ HostSettings Daemon::make_host_settings() const {
                                 .healthy_state = server.healthy_state.value_or(HealthyState{}),
                                 .group = server.group,
                                 .address = server.get_address_text(),
-                                .source_address = server.get_source_text()});
+                                .source_address = server.get_source_text(),
+                                .kind = server.kind,
+                                .ptp = server.ptp});
   }
   return settings;
 }

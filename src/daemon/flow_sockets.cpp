@@ -40,7 +40,8 @@ void FlowSockets::append_poll_entries(SteadyTime now, std::vector<pollfd>& entri
     return;
   }
   for (const Flow& flow : flows_) {
-    if (flow.outstanding_count > 0 || now - flow.last_request_time < kMinWaitDuration) {
+    if (flow.outstanding_count > 0 || flow.transport->receives_unsolicited_packets() ||
+        now - flow.last_request_time < kMinWaitDuration) {
       entries.push_back({flow.descriptor, POLLIN});
       may_await_reply_ = true;
     }

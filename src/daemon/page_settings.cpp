@@ -28,6 +28,10 @@ std::string describe_bound_settings(const DaemonConfig& config) {
       text += fmt::format(" {} {} {} {}", state->root_distance.count(), state->stratum,
                           state->max_reference_age.count(), state->reference_id.value_or(0));
     }
+    if (const PtpSettings& ptp = server.ptp; server.kind != SourceKind::kNtp) {
+      text += fmt::format(" {} {} {} {}", ptp.domain, ptp.max_clock_class, ptp.uses_ptp4l,
+                          ptp.max_reference_age.count());
+    }
   }
   return text;
 }

@@ -3,14 +3,26 @@
 #include <algorithm>
 
 #include "ntp/timing_loop.h"
+#include "ptp/port_conflict.h"
 
 namespace curlew {
+namespace {
+
+/// Each retry takes a few replies from the other client.
+constexpr Duration kPortConflictTimeout = std::chrono::minutes{10};
+
+}  // namespace
 
 ServerLink::ServerLink(const ServerConfig& config, const TransportOptions& options,
                        LinkEnvironment& environment)
     : environment_(environment),
       options_(options),
       nts_settings_(config.nts),
+      clock_reader_(
+          config.kind == SourceKind::kPhc
+              ? std::make_unique<ClockReader>(environment.open_hardware_clock(config.phc_paths),
+                                              environment.completions)
+              : nullptr),
       socket_error_(environment.log, "socket of server " + config.name),
       nts_error_(environment.log, "authentication of server " + config.name),
       lookup_(config, environment.resolver, environment.log, environment.completions) {}
@@ -19,7 +31,8 @@ void ServerLink::set_address(const std::string& address, std::size_t address_cou
   address_count_ = address_count;
   has_new_redirect_ = false;
   // One text can stand for a new address: a re-created interface has another IPv6 scope ID.
-  const Result<SocketAddress> parsed = parse_socket_address(address, 0);
+  const Result<SocketAddress> parsed =
+      is_device_address(address) ? SocketAddress{} : parse_socket_address(address, 0);
   if (const auto resolved = parsed ? std::optional{*parsed} : std::nullopt; resolved != address_) {
     address_ = resolved;
     address_text_ = resolved ? address : "";
@@ -53,6 +66,9 @@ void ServerLink::check_unpolled_redirect(SteadyTime now) {
 }
 
 void ServerLink::send_request(FlowId flow_id, ByteView request, SteadyTime now) {
+  if (now < resume_time_) {
+    return;
+  }
   if (silence_detector_.record_request(now)) {
     // A NAT may have stale state for the old ports, and their source address may be gone.
     sockets_.expire_sockets();
@@ -74,7 +90,8 @@ void ServerLink::send_request(FlowId flow_id, ByteView request, SteadyTime now) 
     // The transport reads the send time after the encryption, which thus never widens the bound.
     const Bytes nts_request = nts_client_ ? nts_client_->protect_request(request) : Bytes{};
     if (!(*transport)->send_request(nts_client_ ? nts_request : request)) {
-      socket_error_.record_result(make_errno_failure("cannot send to {}", address_text_));
+      socket_error_.record_result(make_errno_failure(
+          "cannot send to {}", clock_reader_ ? options_.socket_path.string() : address_text_));
     }
   } else if (!record_unroutable_address()) {
     socket_error_.record_result(tl::unexpected(transport.error()));
@@ -92,6 +109,16 @@ std::optional<ReceivedReply> ServerLink::receive_reply(int descriptor) {
   ClientTransport* const transport = sockets_.find_transport(descriptor);
   std::optional<ReceivedReply> reply =
       transport != nullptr ? transport->receive_reply() : std::nullopt;
+  if (reply && transport->has_port_conflict()) {
+    sockets_.close_sockets();
+    resume_time_ = std::chrono::steady_clock::now() + kPortConflictTimeout;
+    socket_error_.record_result(make_failure("{}", kPortConflictMessage));
+    return std::nullopt;
+  }
+  // The negotiation takes seconds, and an unlocked source gives no exchange at any address.
+  if (reply && options_.kind != SourceKind::kNtp) {
+    record_exchange();
+  }
   if (reply && reply->counter_send) {
     hardware_timestamps_.record_reply(reply->has_hardware_send, reply->has_hardware_receive);
   }
@@ -150,7 +177,9 @@ Result<std::unique_ptr<ClientTransport>> ServerLink::open_transport(
                           environment_.open_transport(destination, options_));
   // Every machine has the loopback addresses, so they do not identify this host's chronyd.
   const SocketAddress source = transport->get_source_address();
-  own_reference_id_ = source.is_loopback() ? 0 : compute_reference_id(source.get_ip_bytes());
+  own_reference_id_ = options_.kind != SourceKind::kNtp || source.is_loopback()
+                          ? 0
+                          : compute_reference_id(source.get_ip_bytes());
   return transport;
 }
 

@@ -6,6 +6,7 @@
 
 #include "daemon/daemon_status.h"
 #include "daemon/flow_sockets.h"
+#include "daemon/hardware_clock.h"
 #include "daemon/server_lookup.h"
 #include "daemon/silence_detector.h"
 #include "nts/client_pool.h"
@@ -22,11 +23,13 @@ struct LinkEnvironment {
   Resolver resolver;
   /// Required if a server has `nts`.
   NtsClientPool* nts_clients = nullptr;
+  /// Required if a server has `phc`.
+  std::function<std::unique_ptr<HardwareClock>(const PhcPaths&)> open_hardware_clock;
 };
 
 /// The lookups and sockets of one configured server. The host selects the address. When that goes
 /// silent, the link resolves the name again, replaces its sockets, and asks for the next address.
-/// Only the destructor blocks, for a running lookup.
+/// Only the destructor blocks, for a running lookup or read of a hardware clock.
 class ServerLink {
  public:
   /// Starts the first lookup. `environment` must outlive the link.
@@ -34,6 +37,12 @@ class ServerLink {
              LinkEnvironment& environment);
 
   [[nodiscard]] ServerLookup& get_lookup() { return lookup_; }
+  /// Returns nullptr unless the source is a hardware clock.
+  [[nodiscard]] ClockReader* get_clock_reader() const { return clock_reader_.get(); }
+  /// Returns whether a completion that refers to this link has yet to run.
+  [[nodiscard]] bool is_pending() const {
+    return lookup_.is_pending() || (clock_reader_ && clock_reader_->is_pending());
+  }
 
   /// Returns whether the host must hear of an address failure or a redirect.
   [[nodiscard]] bool needs_address_update() const {
@@ -93,6 +102,9 @@ class ServerLink {
   std::size_t address_count_ = 0;
   /// Addresses for which no socket could be opened, since the last timeout.
   std::size_t unroutable_count_ = 0;
+  /// After a port conflict, no request is sent until this time.
+  SteadyTime resume_time_;
+  std::unique_ptr<ClockReader> clock_reader_;
   ErrorTracker socket_error_;
   ErrorTracker nts_error_;
   ServerLookup lookup_;

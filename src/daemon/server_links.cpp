@@ -11,8 +11,11 @@ std::string make_link_key(const DaemonConfig& config, const ServerConfig& server
   const std::string nts_text =
       server.nts ? fmt::format("{} {}", server.nts->key_port, server.nts->trusted_certificates)
                  : "";
-  return fmt::format("{} {} {} {}\n{}", config.dscp, server.get_source_text(),
-                     server.get_address_text(), server.name, nts_text);
+  const PhcPaths& paths = server.phc_paths;
+  return fmt::format("{} {} {} {} {}\n{}\n{}\n{}\n{}", config.dscp, static_cast<int>(server.kind),
+                     server.get_source_text(), server.get_address_text(), server.name, nts_text,
+                     paths.device.native(), paths.ptp4l_socket.native(),
+                     paths.error_bound_file.native());
 }
 
 /// Returns the lookup of the server at `index`. A periodic one keeps an address that answers, or a
@@ -46,9 +49,8 @@ void ServerLinks::start_lookups(const DaemonConfig& config) {
     if (std::unique_ptr<ServerLink>& link = links_[make_link_key(config, server)]) {
       link->get_lookup().start_lookup();
     } else {
-      link = std::make_unique<ServerLink>(
-          server, TransportOptions{.dscp = config.dscp, .source_address = server.source_address},
-          environment_);
+      link =
+          std::make_unique<ServerLink>(server, config.make_transport_options(server), environment_);
     }
   }
 }
@@ -93,7 +95,7 @@ void ServerLinks::assign_servers(const DaemonConfig& config) {
     environment_.nts_clients->discard_untrusted_sessions(server->nts->trusted_certificates);
   }
   std::erase_if(links_, [this](const auto& entry) {
-    return !entry.second->get_lookup().is_pending() &&
+    return !entry.second->is_pending() &&
            std::ranges::count(active_links_, entry.second.get()) == 0;
   });
 }
@@ -121,7 +123,9 @@ void ServerLinks::synchronize_addresses(Host& host, CounterTicks now) {
 
 bool ServerLinks::is_idle() const {
   return std::ranges::all_of(links_ | std::views::values, [](const auto& link) {
-    return link->get_lookup().get_worker().is_idle();
+    ClockReader* const reader = link->get_clock_reader();
+    return link->get_lookup().get_worker().is_idle() &&
+           (reader == nullptr || reader->get_worker().is_idle());
   });
 }
 

@@ -36,7 +36,7 @@ class ServerLinks {
   [[nodiscard]] std::size_t size() const { return active_links_.size(); }
   [[nodiscard]] ServerLink& operator[](std::size_t index) const { return *active_links_[index]; }
 
-  /// Returns false while a lookup runs, for which the destructor would wait.
+  /// Returns false while a lookup or a read of a clock runs, for which the destructor would wait.
   [[nodiscard]] bool is_idle() const;
 
  private:

@@ -46,6 +46,11 @@ void ServerLookup::post_lookup() {
   if (std::exchange(is_lookup_pending_, true)) {
     return;
   }
+  if (is_device_address(name_.host)) {
+    is_lookup_pending_ = false;
+    result_.addresses = {name_.host};
+    return;
+  }
   if (const auto numeric_address = parse_socket_address(name_.host, name_.port)) {
     finish_lookup(std::vector{*numeric_address});
     return;

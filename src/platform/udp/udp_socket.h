@@ -30,6 +30,8 @@ struct UdpSocketOptions {
   bool forbid_fragmentation = false;
   /// The differentiated services code point (RFC 2474) of sent datagrams; at most kMaxDscp.
   std::uint8_t dscp = 0;
+  /// Other sockets with this option may bind the same port (SO_REUSEADDR).
+  bool shares_port = false;
 };
 
 /// A non-blocking UDP socket. An IPv6 socket carries only IPv6. ReceiveBatch reads from it.

@@ -1,0 +1,179 @@
+#include "daemon/ptp_transport.h"
+
+#include <sys/epoll.h>
+#include <sys/un.h>
+
+#include <algorithm>
+#include <array>
+
+#include "daemon/request_log.h"
+#include "ptp/port_conflict.h"
+
+namespace curlew {
+namespace {
+
+bool is_response_to(ByteView response_bytes, ByteView request_bytes) {
+  const std::optional<PtpMessage> response = decode_ptp_message(response_bytes);
+  const std::optional<PtpMessage> request = decode_ptp_message(request_bytes);
+  return response && request && response->type == PtpMessageType::kDelayResponse &&
+         response->sequence_id == request->sequence_id && response->target == request->source;
+}
+
+SocketAddress replace_port(SocketAddress address, int port) {
+  address.set_port(static_cast<std::uint16_t>(port));
+  return address;
+}
+
+Result<UdpSocket> open_ptp_socket(const SocketAddress& server_address, int port,
+                                  const TransportOptions& options) {
+  CURLEW_ASSIGN_OR_RETURN(
+      const SocketAddress wildcard,
+      parse_socket_address(server_address.get_family() == AF_INET ? "0.0.0.0" : "::", 0));
+  // The peer's port 0 matches any, because some servers send from other ports.
+  Result<UdpSocket> socket = UdpSocket::open_connected_socket(
+      replace_port(server_address, 0),
+      {.use_kernel_timestamps = true, .dscp = options.dscp, .shares_port = true},
+      replace_port(options.source_address.value_or(wildcard), port));
+  if (!socket && errno == EACCES) {
+    socket.error().message += "; PTP needs the capability CAP_NET_BIND_SERVICE";
+  }
+  return socket;
+}
+
+class PtpTransport final : public ClientTransport {
+ public:
+  PtpTransport(UdpSocket event_socket, UdpSocket general_socket, FileDescriptor poller,
+               const SocketAddress& server_address, TransportClocks clocks)
+      : event_socket_(std::move(event_socket)),
+        general_socket_(std::move(general_socket)),
+        poller_(std::move(poller)),
+        server_address_(server_address),
+        clocks_(std::move(clocks)),
+        last_sample_(clocks_.take_sample()) {}
+
+  [[nodiscard]] int get_descriptor() const override { return poller_.get(); }
+  [[nodiscard]] bool receives_unsolicited_packets() const override { return true; }
+  [[nodiscard]] bool has_port_conflict() const override {
+    return conflict_detector_.has_conflict();
+  }
+
+  bool send_request(ByteView bytes) override {
+    conflict_detector_.record_request(bytes);
+    if (!is_event_message(bytes)) {
+      return general_socket_.send_datagram(
+          bytes, replace_port(server_address_, server_address_.get_port() + 1));
+    }
+    last_sample_ = clocks_.take_sample();
+    return requests_.send_request(event_socket_, server_address_, clocks_, bytes);
+  }
+
+  std::optional<ReceivedReply> receive_reply() override {
+    requests_.read_transmit_timestamps(event_socket_, clocks_);
+    const ReceivedDatagram* datagram = receive_datagram(event_socket_);
+    datagram = datagram != nullptr ? datagram : receive_datagram(general_socket_);
+    // Before it was connected, a socket received from anyone.
+    if (datagram == nullptr ||
+        !std::ranges::equal(datagram->sender.get_ip_bytes(), server_address_.get_ip_bytes())) {
+      return std::nullopt;
+    }
+    conflict_detector_.record_reply(datagram->bytes,
+                                    std::chrono::steady_clock::now().time_since_epoch());
+    // Unlike a reply, a Sync may have arrived before the sample.
+    const std::uint64_t counter_receive =
+        std::max(clocks_.locate_packet(datagram->kernel_time, last_sample_).latest,
+                 last_sample_.reading.counter.latest);
+    const SentRequest* const request = requests_.find_request(datagram->bytes, is_response_to);
+    return ReceivedReply{datagram->bytes, counter_receive,
+                         request != nullptr ? std::optional{request->counter_send} : std::nullopt};
+  }
+
+ private:
+  UdpSocket event_socket_;
+  UdpSocket general_socket_;
+  /// An epoll instance with both sockets.
+  FileDescriptor poller_;
+  SocketAddress server_address_;
+  TransportClocks clocks_;
+  /// Precedes the latest Delay_Req.
+  TransportSample last_sample_;
+  RequestLog requests_;
+  PortConflictDetector conflict_detector_;
+};
+
+class Ptp4lTransport final : public ClientTransport {
+ public:
+  Ptp4lTransport(FileDescriptor socket, const std::filesystem::path& path, TransportClocks clocks)
+      : socket_(std::move(socket)), clocks_(std::move(clocks)) {
+    path.native().copy(peer_.sun_path, sizeof peer_.sun_path - 1);
+  }
+
+  /// A connected socket accepts no other sender, and its full queue never blocks ptp4l.
+  bool connect_socket() {
+    return ::connect(socket_.get(), reinterpret_cast<const sockaddr*>(&peer_), sizeof peer_) == 0;
+  }
+
+  [[nodiscard]] int get_descriptor() const override { return socket_.get(); }
+  [[nodiscard]] bool receives_unsolicited_packets() const override { return true; }
+
+  bool send_request(ByteView bytes) override {
+    const auto send_bytes = [&] {
+      return ::send(socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL) >= 0;
+    };
+    // A restarted ptp4l has a new socket.
+    return send_bytes() || (connect_socket() && send_bytes());
+  }
+
+  std::optional<ReceivedReply> receive_reply() override {
+    const ssize_t size = ::recv(socket_.get(), buffer_.data(), buffer_.size(), 0);
+    if (size < 0) {
+      return std::nullopt;
+    }
+    return ReceivedReply{ByteView(buffer_).first(size), clocks_.read_counter()};
+  }
+
+ private:
+  FileDescriptor socket_;
+  sockaddr_un peer_{.sun_family = AF_UNIX};
+  TransportClocks clocks_;
+  std::array<std::uint8_t, kMaxDatagramSize> buffer_{};
+};
+
+}  // namespace
+
+Result<std::unique_ptr<ClientTransport>> open_ptp_transport(const SocketAddress& server_address,
+                                                            TransportClocks clocks,
+                                                            const TransportOptions& options) {
+  const int port = server_address.get_port();
+  CURLEW_ASSIGN_OR_RETURN(UdpSocket event_socket, open_ptp_socket(server_address, port, options));
+  CURLEW_ASSIGN_OR_RETURN(UdpSocket general_socket,
+                          open_ptp_socket(server_address, port + 1, options));
+  FileDescriptor poller(::epoll_create1(EPOLL_CLOEXEC));
+  for (const int descriptor : {event_socket.get_descriptor(), general_socket.get_descriptor()}) {
+    epoll_event event{.events = EPOLLIN};
+    if (!poller.is_open() || ::epoll_ctl(poller.get(), EPOLL_CTL_ADD, descriptor, &event) != 0) {
+      return make_errno_failure("cannot poll the PTP sockets of {}", server_address.to_string());
+    }
+  }
+  clocks.hardware_timestamper = nullptr;
+  return std::make_unique<PtpTransport>(std::move(event_socket), std::move(general_socket),
+                                        std::move(poller), server_address, std::move(clocks));
+}
+
+Result<std::unique_ptr<ClientTransport>> open_ptp4l_transport(TransportClocks clocks,
+                                                              const TransportOptions& options) {
+  FileDescriptor socket(::socket(AF_UNIX, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  // The kernel selects an abstract name, to which ptp4l replies. A file would need a directory
+  // that both can reach.
+  const sockaddr address{.sa_family = AF_UNIX};
+  if (!socket.is_open() || ::bind(socket.get(), &address, sizeof address.sa_family) != 0) {
+    return make_errno_failure("cannot open a socket for ptp4l");
+  }
+  auto transport =
+      std::make_unique<Ptp4lTransport>(std::move(socket), options.socket_path, std::move(clocks));
+  if (!transport->connect_socket()) {
+    return make_errno_failure("cannot connect to ptp4l_socket {}", options.socket_path.string());
+  }
+  return transport;
+}
+
+}  // namespace curlew
