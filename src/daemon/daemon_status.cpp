@@ -35,6 +35,9 @@ void visit_fields(MaybeConst<SourceDiagnostics> auto& source, auto& visitor) {
 void visit_fields(MaybeConst<ReplyCounts> auto& counts, auto& visitor) {
   std::apply(visitor, counts);
 }
+void visit_fields(MaybeConst<GrandmasterStatus> auto& grandmaster, auto& visitor) {
+  visitor(grandmaster.identity, grandmaster.clock_class);
+}
 void visit_fields(MaybeConst<ServerStatus> auto& server, auto& visitor) {
   visitor(server.name, server.verdict, server.reason, server.diagnostics, server.offset,
           server.last_exchange_age, server.poll_interval, server.request_count,
@@ -84,6 +87,11 @@ void visit_extension(MaybeConst<DaemonStatus> auto& status, std::uint32_t versio
   if (version > 3) {
     visitor(status.freeze_detection);
   }
+  if (version > 4) {
+    for (auto& server : status.host.servers) {
+      visitor(server.kind, server.grandmaster);
+    }
+  }
 }
 
 struct StatusFormat : FixedWidthFormat {
@@ -102,6 +110,7 @@ struct StatusFormat : FixedWidthFormat {
     return static_cast<std::size_t>(verdict) < kServerVerdictCount;
   }
   static bool is_defined(FreezeDetection detection) { return detection <= FreezeDetection::kNone; }
+  static bool is_defined(SourceKind kind) { return kind <= SourceKind::kPhc; }
   static bool is_defined(DeclarationState state) { return curlew::is_defined(state); }
   static bool is_defined(SourceVerdict verdict) {
     return verdict <= SourceVerdict::kSelfContradictory;

@@ -11,7 +11,7 @@
 
 namespace curlew {
 
-inline constexpr std::uint32_t kStatusVersion = 4;
+inline constexpr std::uint32_t kStatusVersion = 5;
 /// The previous release, whose daemon runs until an upgrade restarts it.
 inline constexpr std::uint32_t kOldestStatusVersion = 2;
 

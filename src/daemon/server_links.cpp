@@ -12,7 +12,7 @@ std::string make_link_key(const DaemonConfig& config, const ServerConfig& server
       server.nts ? fmt::format("{} {}", server.nts->key_port, server.nts->trusted_certificates)
                  : "";
   const PhcPaths& paths = server.phc_paths;
-  return fmt::format("{} {} {} {} {}\n{}\n{}\n{}\n{}", config.dscp, static_cast<int>(server.kind),
+  return fmt::format("{} {} {} {} {}\n{}\n{}\n{}\n{}", config.dscp, get_name(server.kind),
                      server.get_source_text(), server.get_address_text(), server.name, nts_text,
                      paths.device.native(), paths.ptp4l_socket.native(),
                      paths.error_bound_file.native());

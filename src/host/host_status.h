@@ -15,6 +15,7 @@
 #include "estimator/exchange.h"
 #include "host/declaration_state.h"
 #include "ntp/reply_status.h"
+#include "ptp/ptp_settings.h"
 
 namespace curlew {
 
@@ -101,6 +102,12 @@ struct Alarm {
   bool operator==(const Alarm&) const = default;
 };
 
+/// Of a PTP server or a hardware clock, as last reported.
+struct GrandmasterStatus {
+  std::uint64_t identity = 0;
+  std::uint8_t clock_class = 0;
+};
+
 struct ServerStatus {
   std::string name;
   ServerVerdict verdict = ServerVerdict::kSilent;
@@ -124,6 +131,8 @@ struct ServerStatus {
   /// Servers with the same index are one fault domain.
   std::size_t vote_index = 0;
   DeclarationState declaration_state = DeclarationState::kTrusted;
+  SourceKind kind = SourceKind::kNtp;
+  std::optional<GrandmasterStatus> grandmaster;
 
   [[nodiscard]] bool is_declaration_ignored() const {
     return declaration_state != DeclarationState::kTrusted;

@@ -90,6 +90,10 @@ void fill_ptp_status(const ServerState& server, CounterTime now, ServerStatus& s
   const PtpSource& source = *server.ptp_source;
   status.request_count = source.get_request_count();
   status.reply_counts = source.get_reply_counts();
+  status.kind = server.settings.kind;
+  if (const std::optional<Grandmaster>& grandmaster = source.get_grandmaster()) {
+    status.grandmaster = {grandmaster->identity, grandmaster->clock_class};
+  }
   if (server.is_duplicate) {
     return;
   }

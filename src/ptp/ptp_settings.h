@@ -16,6 +16,10 @@ enum class SourceKind : std::uint8_t {
 };
 inline constexpr auto kSourceKindNames = std::to_array<std::string_view>({"ntp", "ptp", "phc"});
 
+[[nodiscard]] constexpr std::string_view get_name(SourceKind kind) {
+  return kSourceKindNames.at(static_cast<std::size_t>(kind));
+}
+
 /// The settings of a PTP server or a PTP hardware clock.
 struct PtpSettings {
   std::uint8_t domain = 0;

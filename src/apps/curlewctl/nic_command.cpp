@@ -71,6 +71,14 @@ Result<int> enable_nics(const EnableNicOptions& options) {
       errors.push_back(result.error().message);
     }
   }
+  for (const ServerConfig& server : config.servers) {
+    if (const Result<> result = server.kind == SourceKind::kPhc
+                                    ? grant_read_access(server.phc_paths.device, options.group_name)
+                                    : Result<>{};
+        !result) {
+      errors.push_back(result.error().message);
+    }
+  }
   return report_nic_errors(errors);
 }
 
@@ -138,7 +146,7 @@ Result<int> check_nics(const std::filesystem::path& config_path, const GlobalOpt
 
 void add_nic_commands(Command& program, const GlobalOptions& global) {
   Command enable = program.add_subcommand(
-      "enable-nic", "Set up the interfaces of hardware_timestamps for curlewd, as root");
+      "enable-nic", "Set up hardware_timestamps and each phc for curlewd, as root");
   auto& options = enable.make_options<EnableNicOptions>();
   enable.add_option("FILE", options.config_path, "Configuration file of curlewd");
   enable.add_option("--group", options.group_name, "Group that may read the NICs' clocks")

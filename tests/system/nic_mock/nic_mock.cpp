@@ -9,6 +9,7 @@
 // slewed and stepped; their reads are delayed on one side; and timestamps are late, lost or wrong.
 // With CURLEW_NIC_MOCK_UNDONE_STEPS, a NIC's clock is stepped back before each arrival and restored
 // after it. ptp102 is a virtual clock of mock0, which no adjustment affects.
+// With CURLEW_NIC_MOCK_DISCIPLINED, the clock of mock0 keeps TAI, and that of mock1 keeps UTC.
 
 #include <dlfcn.h>
 #include <fcntl.h>
@@ -364,10 +365,13 @@ class MockKernel {
   std::string directory_ = std::getenv("CURLEW_NIC_MOCK");
   bool has_faults_ = std::getenv("CURLEW_NIC_MOCK_FAULTS") != nullptr;
   bool has_undone_steps_ = std::getenv("CURLEW_NIC_MOCK_UNDONE_STEPS") != nullptr;
+  bool is_disciplined_ = std::getenv("CURLEW_NIC_MOCK_DISCIPLINED") != nullptr;
   std::mt19937_64 generator_{std::random_device()()};
   std::array<MockNic, 2> nics_ = {
-      {{"mock0", 1000, 100, true, {read_true_ns(), 37 * kSecondNs, 20e-6}},
-       {"mock1", 1001, 101, false, {read_true_ns(), 37 * kSecondNs + 40'000, -30e-6}}}};
+      {{"mock0", 1000, 100, true, {read_true_ns(), 37 * kSecondNs, is_disciplined_ ? 0 : 20e-6}},
+       {"mock1", 1001, 101, false,
+        is_disciplined_ ? MockNicClock{read_true_ns(), 0, 0}
+                        : MockNicClock{read_true_ns(), 37 * kSecondNs + 40'000, -30e-6}}}};
   MockNic virtual_nic_{
       "mock0", 1000, kVirtualClockIndex, true, {read_true_ns(), -5 * kSecondNs, 20e-6}};
   /// By socket.

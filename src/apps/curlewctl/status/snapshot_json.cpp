@@ -2,6 +2,7 @@
 
 #include "apps/curlewctl/advice/diagnosis_json.h"
 #include "common/json.h"
+#include "ptp/time_scale.h"
 
 namespace curlew {
 namespace {
@@ -96,31 +97,37 @@ Json make_json(const ServerStatus& server, const LinkStatus& link) {
   for (std::size_t index = 0; index < server.reply_counts.size(); ++index) {
     reply_counts[kReplyStatusNames[index]] = server.reply_counts[index];
   }
-  return {{"name", server.name},
-          {"address", make_json_if(!link.address.empty(), link.address)},
-          {"verdict", get_name(server.verdict)},
-          {"reason", server.reason},
-          {"error", make_json_if(!link.error.empty(), link.error)},
-          {"stratum", make_json_if(server.stratum != 0, server.stratum)},
-          {"offset_ns", make_json(server.offset)},
-          {"half_width_ns", make_json(get_half_width(server.diagnostics))},
-          {"round_trip_ns", make_json(server.diagnostics.min_round_trip)},
-          {"forward_queueing_ns", make_json(server.diagnostics.forward_queueing)},
-          {"reverse_queueing_ns", make_json(server.diagnostics.reverse_queueing)},
-          {"route_increase_ns", make_json(server.diagnostics.route_increase)},
-          {"route_compensated", server.diagnostics.route_compensated},
-          {"root_distance_ns", make_json(server.root_distance)},
-          {"min_forward_delay_ns", make_json(server.min_delays.forward)},
-          {"min_reverse_delay_ns", make_json(server.min_delays.reverse)},
-          {"declaration_disproved", server.declaration_state == DeclarationState::kDisproved},
-          {"declaration_suspect", server.declaration_state == DeclarationState::kSuspect},
-          {"poll_interval_ns", make_json(server.poll_interval)},
-          {"last_exchange_age_ns", make_json(server.last_exchange_age)},
-          {"request_count", server.request_count},
-          {"exchange_count", server.exchange_count},
-          {"dropped_packet_count", server.dropped_packet_count},
-          {"hardware_timestamps", make_json(link.hardware_timestamps)},
-          {"reply_counts", std::move(reply_counts)}};
+  return {
+      {"name", server.name},
+      {"address", make_json_if(!link.address.empty(), link.address)},
+      {"kind", get_name(server.kind)},
+      {"grandmaster", server.grandmaster
+                          ? Json{{"identity", format_clock_identity(server.grandmaster->identity)},
+                                 {"clock_class", server.grandmaster->clock_class}}
+                          : Json()},
+      {"verdict", get_name(server.verdict)},
+      {"reason", server.reason},
+      {"error", make_json_if(!link.error.empty(), link.error)},
+      {"stratum", make_json_if(server.stratum != 0, server.stratum)},
+      {"offset_ns", make_json(server.offset)},
+      {"half_width_ns", make_json(get_half_width(server.diagnostics))},
+      {"round_trip_ns", make_json(server.diagnostics.min_round_trip)},
+      {"forward_queueing_ns", make_json(server.diagnostics.forward_queueing)},
+      {"reverse_queueing_ns", make_json(server.diagnostics.reverse_queueing)},
+      {"route_increase_ns", make_json(server.diagnostics.route_increase)},
+      {"route_compensated", server.diagnostics.route_compensated},
+      {"root_distance_ns", make_json(server.root_distance)},
+      {"min_forward_delay_ns", make_json(server.min_delays.forward)},
+      {"min_reverse_delay_ns", make_json(server.min_delays.reverse)},
+      {"declaration_disproved", server.declaration_state == DeclarationState::kDisproved},
+      {"declaration_suspect", server.declaration_state == DeclarationState::kSuspect},
+      {"poll_interval_ns", make_json(server.poll_interval)},
+      {"last_exchange_age_ns", make_json(server.last_exchange_age)},
+      {"request_count", server.request_count},
+      {"exchange_count", server.exchange_count},
+      {"dropped_packet_count", server.dropped_packet_count},
+      {"hardware_timestamps", make_json(link.hardware_timestamps)},
+      {"reply_counts", std::move(reply_counts)}};
 }
 
 Json make_state_json(const ServiceSnapshot& snapshot) {

@@ -44,6 +44,12 @@ void add_server_metrics(const ServerStatus& server, Duration route_excess, Metri
   const MetricList::Labels labels{{"server", server.name}};
   list.add_sample("server_verdict", "1 for the server's current verdict.", 1,
                   {labels[0], {"verdict", std::string(get_name(server.verdict))}});
+  list.add_sample("server_kind", "1 for the kind of the source.", 1,
+                  {labels[0], {"kind", std::string(get_name(server.kind))}});
+  if (server.grandmaster) {
+    list.add_sample("server_clock_class", "The clock class of a PTP source's grandmaster.",
+                    server.grandmaster->clock_class, labels);
+  }
   list.add_sample("server_disagrees", "Whether the server is an outlier now, however briefly.",
                   server.diagnostics.verdict == SourceVerdict::kOutlier &&
                       server.verdict != ServerVerdict::kSilent,

@@ -2,9 +2,13 @@
 
 #include <fmt/format.h>
 
+#include <map>
+#include <set>
+
 #include "common/duration_text.h"
 #include "common/text_table.h"
 #include "common/time_text.h"
+#include "ptp/time_scale.h"
 
 namespace curlew {
 namespace {
@@ -100,6 +104,25 @@ std::string describe_timestamps(const DaemonStatus& status) {
   return fmt::to_string(fmt::join(parts, "; "));
 }
 
+/// Sources of one grandmaster fail together, but only the configuration decides their votes.
+void add_grandmaster_rows(const HostStatus& host, Rows& rows) {
+  std::map<std::uint64_t, std::pair<std::vector<std::string>, std::set<std::size_t>>> grandmasters;
+  for (const ServerStatus& server : host.servers) {
+    if (server.grandmaster) {
+      auto& [names, votes] = grandmasters[server.grandmaster->identity];
+      names.push_back(fmt::format("{} (class {})", server.name, server.grandmaster->clock_class));
+      votes.insert(server.vote_index);
+    }
+  }
+  for (const auto& [identity, sources] : grandmasters) {
+    rows.push_back(
+        {"Grandmaster",
+         fmt::format(
+             "{} for {}{}", format_clock_identity(identity), fmt::join(sources.first, ", "),
+             sources.second.size() > 1 ? "; they fail together, so give them one group" : "")});
+  }
+}
+
 void add_daemon_rows(const ServiceSnapshot& snapshot, Rows& rows) {
   const DaemonStatus& status = snapshot.report.status;
   const HostStatus& host = status.host;
@@ -126,6 +149,7 @@ void add_daemon_rows(const ServiceSnapshot& snapshot, Rows& rows) {
       !votes.empty()) {
     rows.push_back({"Votes", std::move(votes)});
   }
+  add_grandmaster_rows(host, rows);
   rows.push_back(
       {"Packets", fmt::format("{} sent, {} measured, {} dropped; {:.3g} requests/s",
                               host.progress.request_count, host.progress.exchange_count,

@@ -9,6 +9,7 @@
 #include <array>
 #include <set>
 
+#include "apps/curlewctl/survey/ptp_probe.h"
 #include "client/counter_source.h"
 #include "daemon/client_transport.h"
 #include "daemon/hardware_timestamper.h"
@@ -266,21 +267,13 @@ class PathProbe {
       return;
     }
     const CounterTime departure = to_counter_time(measurement.counter_send);
-    const CounterTime arrival = to_counter_time(measurement.counter_receive);
     // An interleaved reply may complete an exchange of the previous train.
     const auto train_index =
         static_cast<std::uint32_t>(std::ranges::upper_bound(train_start_times_.begin() + 1,
                                                             train_start_times_.end(), departure) -
                                    train_start_times_.begin() - 1);
     answered_ports_[get_address_index(train_index)].insert(get_port_index(train_index));
-    output_.exchanges.push_back({{.server_index = server_index_,
-                                  .counter_send = departure,
-                                  .server_receive = measurement.server_receive,
-                                  .server_transmit = measurement.server_transmit,
-                                  .counter_receive = arrival,
-                                  .root_distance = advertised.root_distance,
-                                  .advertised_error = advertised},
-                                 train_index,
+    output_.exchanges.push_back({make_survey_exchange(server_index_, measurement), train_index,
                                  get_port_index(train_index)});
   }
 
@@ -314,12 +307,17 @@ class PathProbe {
   CounterTime request_time_;
 };
 
-void wait_for_probes(std::span<const PathProbe> probes, CounterTime deadline) {
+void wait_for_probes(std::span<const PathProbe> probes, std::span<const PtpProbe> ptp_probes,
+                     CounterTime deadline) {
   const CounterTime now = read_counter_time();
   std::vector<pollfd> descriptors;
-  descriptors.reserve(probes.size());
+  descriptors.reserve(probes.size() + ptp_probes.size());
   for (const PathProbe& probe : probes) {
     deadline = std::min(deadline, probe.get_deadline(now));
+    descriptors.push_back({.fd = probe.get_descriptor(), .events = POLLIN});
+  }
+  for (const PtpProbe& probe : ptp_probes) {
+    deadline = std::min(deadline, probe.get_deadline());
     descriptors.push_back({.fd = probe.get_descriptor(), .events = POLLIN});
   }
   if (deadline <= now) {
@@ -331,6 +329,17 @@ void wait_for_probes(std::span<const PathProbe> probes, CounterTime deadline) {
 }
 
 }  // namespace
+
+Exchange make_survey_exchange(std::size_t server_index, const Measurement& measurement) {
+  const AdvertisedError advertised = get_advertised_error(measurement);
+  return {.server_index = server_index,
+          .counter_send = to_counter_time(measurement.counter_send),
+          .server_receive = measurement.server_receive,
+          .server_transmit = measurement.server_transmit,
+          .counter_receive = to_counter_time(measurement.counter_receive),
+          .root_distance = advertised.root_distance,
+          .advertised_error = advertised};
+}
 
 Result<PathMeasurements> measure_paths(const DaemonConfig& config, Duration duration) {
   const Duration train_interval =
@@ -353,8 +362,13 @@ Result<PathMeasurements> measure_paths(const DaemonConfig& config, Duration dura
   }
   NtsClientPool nts_pool;
   std::vector<PathProbe> probes;
-  while (probes.size() < config.servers.size()) {
-    probes.emplace_back(config, probes.size(), train_interval, clocks, nts_pool, measurements);
+  std::vector<PtpProbe> ptp_probes;
+  for (std::size_t index = 0; index < config.servers.size(); ++index) {
+    if (config.servers[index].kind == SourceKind::kNtp) {
+      probes.emplace_back(config, index, train_interval, clocks, nts_pool, measurements);
+    } else {
+      ptp_probes.emplace_back(config, index, train_interval, clocks, measurements);
+    }
   }
   const SteadyTime key_deadline = std::chrono::steady_clock::now() + 2 * kKeyEstablishmentTimeout;
   for (const PathProbe& probe : probes) {
@@ -369,7 +383,8 @@ Result<PathMeasurements> measure_paths(const DaemonConfig& config, Duration dura
     for (PathProbe& probe : probes) {
       probe.advance_train(core_follower);
     }
-    wait_for_probes(probes, start + duration);
+    std::ranges::for_each(ptp_probes, &PtpProbe::advance_train);
+    wait_for_probes(probes, ptp_probes, start + duration);
   }
   for (const PathProbe& probe : probes) {
     probe.record_address_coverage();

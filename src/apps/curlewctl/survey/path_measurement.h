@@ -23,6 +23,10 @@ struct PathMeasurements {
   std::map<std::size_t, AddressCoverage> least_covered_addresses;
 };
 
+/// The counters of `measurement` are in nanoseconds.
+[[nodiscard]] Exchange make_survey_exchange(std::size_t server_index,
+                                            const Measurement& measurement);
+
 /// Sends each server of `config` one train for each `min_poll_interval` of `duration`, or fewer if
 /// the server limits the rate.
 ///

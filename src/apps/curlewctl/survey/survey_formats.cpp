@@ -6,6 +6,7 @@
 #include "common/duration_text.h"
 #include "common/json.h"
 #include "ntp/reference_id_text.h"
+#include "ptp/unicast_grant.h"
 
 namespace curlew {
 namespace {
@@ -15,18 +16,52 @@ std::string format_key(std::string_view key, const Json& value) {
   return fmt::format("{} = {}", key, format_json(value));
 }
 
-/// Returns the keys of `server` other than its name and its declarations.
-std::string format_other_keys(const ServerConfig& server) {
+std::string format_address_keys(const ServerConfig& server) {
+  if (server.kind == SourceKind::kPhc) {
+    return format_key("phc", server.phc_paths.device.string());
+  }
   const auto& [host, port] = server.address;
-  std::string text = format_key(
-      "address",
-      fmt::format("{}:{}", host.find(':') == std::string::npos ? host : "[" + host + "]", port));
+  const bool is_ptp = server.kind == SourceKind::kPtp;
+  return format_key("address",
+                    (host.find(':') == std::string::npos ? host : "[" + host + "]") +
+                        (is_ptp && port == kPtpEventPort ? "" : fmt::format(":{}", port))) +
+         (is_ptp ? format_key("protocol", "ptp") : "");
+}
+
+/// Omits the keys that have their defaults.
+std::string format_ptp_keys(const ServerConfig& server) {
+  const PtpSettings& ptp = server.ptp;
+  const PhcPaths& paths = server.phc_paths;
+  std::string text;
+  const auto add_key = [&text](bool is_needed, std::string_view key, const Json& value) {
+    text += is_needed ? format_key(key, value) : "";
+  };
+  add_key(server.max_error.has_value(), "max_error",
+          format_duration(server.max_error.value_or(Duration{})));
+  add_key(ptp.domain != 0, "domain", ptp.domain);
+  add_key(ptp.max_clock_class != PtpSettings{}.max_clock_class, "max_clock_class",
+          ptp.max_clock_class);
+  add_key(ptp.log_sync_interval != PtpSettings{}.log_sync_interval, "sync_interval",
+          format_duration(decode_log_interval(ptp.log_sync_interval)));
+  add_key(ptp.max_reference_age != PtpSettings{}.max_reference_age, "max_reference_age",
+          format_duration(ptp.max_reference_age));
+  add_key(!paths.ptp4l_socket.empty(), "ptp4l_socket", paths.ptp4l_socket.string());
+  add_key(!paths.error_bound_file.empty(), "error_bound_file", paths.error_bound_file.string());
+  return text;
+}
+
+/// Returns the keys of `server` other than its name, its delays and an NTP server's `max_error`.
+std::string format_other_keys(const ServerConfig& server) {
+  std::string text = format_address_keys(server);
   if (server.source_address) {
     const std::string source = server.get_source_text();
     text += format_key("source_address", source.substr(0, source.rfind(':')));
   }
   if (!server.group.empty()) {
     text += format_key("group", server.group);
+  }
+  if (server.kind != SourceKind::kNtp) {
+    return text + format_ptp_keys(server);
   }
   if (server.association.key) {
     text += format_key("key", server.association.key->id);
@@ -122,7 +157,8 @@ std::string format_survey_toml(const DaemonConfig& config, const SurveyReport& r
     text += format_declaration_table(server.name, report.min_delays[index]);
     text += is_complete ? format_other_keys(server) : "";
     // A server's healthy state is the same for all hosts, so it belongs in the main file.
-    if (server.max_error && (is_complete || !server.healthy_state)) {
+    if (server.kind == SourceKind::kNtp && server.max_error &&
+        (is_complete || !server.healthy_state)) {
       text += format_max_error(*server.max_error, report.healthy_states[index],
                                is_complete ? "" : "# ");
     }
@@ -146,7 +182,9 @@ std::string format_survey_json(const DaemonConfig& config, const SurveyReport& r
                        {"min_forward_delay_ns", to_json(report.min_delays[index].forward)},
                        {"min_reverse_delay_ns", to_json(report.min_delays[index].reverse)},
                        {"delays_are_assumed", report.are_delays_assumed[index]},
-                       {"healthy_state", make_healthy_state_json(report.healthy_states[index])},
+                       {"healthy_state", config.servers[index].kind == SourceKind::kNtp
+                                             ? make_healthy_state_json(report.healthy_states[index])
+                                             : Json()},
                        {"error", error.empty() ? Json() : Json(error)}});
   }
   const std::optional<Duration>& median_bound = report.prediction.median_bound;

@@ -109,19 +109,20 @@ Result<HealthyState> apply_healthy_state(const ServerConfig& server, std::size_t
   return state;
 }
 
-std::string describe_route_coverage(const SurveyReport& report,
+std::string describe_route_coverage(const DaemonConfig& config, const SurveyReport& report,
                                     const PathMeasurements& measurements) {
   std::size_t port_count = 0;
   for (std::size_t index = 0; index < report.paths.size(); ++index) {
     const PathSurvey& path = report.paths[index];
     const AddressCoverage* const coverage = find_limiting_address(path, measurements, index);
     const std::size_t count = coverage != nullptr ? coverage->port_count : path.port_count;
-    if (report.errors[index].empty() && (port_count == 0 || count < port_count)) {
+    if (config.servers[index].kind == SourceKind::kNtp && report.errors[index].empty() &&
+        (port_count == 0 || count < port_count)) {
       port_count = count;
     }
   }
   if (port_count == 0) {
-    return "Nothing about routes: no path has a proposal.";
+    return "Nothing about routes: no path to an NTP server has a proposal.";
   }
   // The ports miss a route that has the share s of all ports with probability (1 - s)^port_count.
   const double min_share = 1 - std::pow(0.001, 1 / static_cast<double>(port_count));
@@ -139,7 +140,7 @@ std::vector<std::string> list_assumptions(const DaemonConfig& config,
       "Every server that answered was within its root distance of true time.",
       fmt::format("No later packet beats the fastest one of this survey by more than {}% plus {}.",
                   settings.slack_percent, format_duration(kSurveyFixedSlack)),
-      describe_route_coverage(report, measurements),
+      describe_route_coverage(config, report, measurements),
       fmt::format("The rate of this host's oscillator was constant within each {}.",
                   format_duration(kSurveyWindow)),
       settings.max_asymmetry
@@ -159,6 +160,11 @@ std::vector<std::string> list_assumptions(const DaemonConfig& config,
                       settings.trusts_asymmetry
                           ? "check the circuit"
                           : "both directions get the smaller delay (see --trust-asymmetry)"));
+    }
+    if (config.servers[index].kind == SourceKind::kPtp && report.errors[index].empty()) {
+      assumptions.push_back(fmt::format(
+          "The path to {} had its shortest route. PTP has fixed ports, so only one was measured.",
+          config.servers[index].name));
     }
     if (const ServerConfig& server = config.servers[index];
         server.max_error && !server.healthy_state && report.healthy_states[index]) {
@@ -221,9 +227,18 @@ Result<SurveyReport> make_survey_report(const DaemonConfig& config, const Survey
   CURLEW_ASSIGN_OR_RETURN(
       report.paths, propose_min_delays(measurements.exchanges, config.servers.size(), settings));
   for (std::size_t index = 0; index < report.paths.size(); ++index) {
-    const PathSurvey& path = report.paths[index];
-    add_declaration(path, find_path_error(path, measurements, index),
-                    config.servers[index].min_delays, settings, report);
+    PathSurvey& path = report.paths[index];
+    const ServerConfig& server = config.servers[index];
+    if (server.kind == SourceKind::kPhc) {
+      // A read has no delay that could be declared.
+      path.proposed_delays = {};
+      path.has_standing_forward_queue = path.has_standing_reverse_queue = false;
+    }
+    add_declaration(path, find_path_error(path, measurements, index), server.min_delays, settings,
+                    report);
+    if (server.kind != SourceKind::kNtp) {
+      path.port_count = std::min<std::size_t>(path.port_count, 1);
+    }
   }
   const auto needs_healthy_state = [](const ServerConfig& server) {
     return server.max_error && !server.healthy_state;
