@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <chrono>
 #include <cstddef>
 #include <memory>
 #include <optional>
@@ -13,6 +14,10 @@
 #include "bench/sim/scenario.h"
 
 namespace curlew::sim {
+
+/// A packet that takes longer is dropped, which bounds the memory for an overloaded server. It is
+/// the maximum segment lifetime of the Internet protocols.
+inline constexpr Duration kMaxPacketLifetime = std::chrono::minutes{2};
 
 /// The parts of a packet's delay that depend on its source port and on the host's other packets.
 struct FlowDelay {

@@ -28,6 +28,7 @@ enum class RandomStream : std::uint8_t {
   kCrystalNoise,
   kNicClock,
   kRelayFleet,
+  kClockLatch,
 };
 
 /// SplitMix64 with distributions whose output, unlike that of <random>, does not depend on the

@@ -16,6 +16,10 @@ constexpr Duration kHonestErrorPeriod = std::chrono::seconds{1000};
 /// Keeps the sum of any number of overlapping errors from overflowing.
 constexpr Duration kMaxTotalError = std::chrono::years{68};
 
+/// An unlocked source is still accurate for this long, and again for this long before it relocks. A
+/// PTP client learns of either change only from a later Announce message.
+constexpr Duration kUnlockNoticeTime = std::chrono::seconds{5};
+
 /// An interleaved request refers to the previous reply, or with overlapping exchanges a recent one.
 constexpr std::size_t kStoredReplyCount = 4;
 
@@ -168,7 +172,10 @@ void ServerModel::apply_event(const ActiveEvent& active, ScenarioTime time, Boun
     response.kiss_code = kiss->code;
   } else if (const auto* unlock = std::get_if<SourceUnlock>(&effect)) {
     response.is_locked = false;
-    shift = draw_error({.step = unlock->step, .rate_ppm = unlock->rate_ppm}, elapsed);
+    if (elapsed >= kUnlockNoticeTime && time < active.occurrence.end - kUnlockNoticeTime) {
+      shift = draw_error({.step = unlock->step, .rate_ppm = unlock->rate_ppm},
+                         elapsed - kUnlockNoticeTime);
+    }
   } else if (active.event->has_kind<ServerHoldover>()) {
     shift = apply_holdover(*active.event, elapsed, response);
   } else {

@@ -206,6 +206,10 @@ class HonestBound::EstimatorPair final : public Estimator {
 HonestBound::HonestBound(const sim::Scenario& scenario, std::size_t host_index,
                          const sim::ScenarioTime& now)
     : now_(now) {
+  if (scenario.is_relay_fleet()) {
+    // No score has the widths of a relay.
+    return;
+  }
   const sim::LiarCounter liars(scenario, host_index);
   std::vector<sim::TimeSpan> spans;
   for (std::size_t vote_index = 0; vote_index < liars.get_vote_count(); ++vote_index) {

@@ -152,7 +152,7 @@ void HostNetwork::queue_last_planned_request() {
 }
 
 [[gnu::flatten]] void HostNetwork::deliver_request(const Request& request, ByteView packet) {
-  const sim::ScenarioTime expiry_time = request.send_time + kMaxPacketLifetime;
+  const sim::ScenarioTime expiry_time = request.send_time + sim::kMaxPacketLifetime;
   if (request.transit.end >= epoch_end_) {
     if (request.transit.end < expiry_time) {
       deferred_requests_.push_back({request, Bytes(packet.begin(), packet.end())});

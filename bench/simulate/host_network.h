@@ -1,6 +1,5 @@
 #pragma once
 
-#include <chrono>
 #include <cstddef>
 #include <cstdint>
 #include <functional>
@@ -18,10 +17,6 @@
 #include "host/polling/poll_scheduler.h"
 
 namespace curlew {
-
-/// A packet that takes longer is dropped, which bounds the memory for an overloaded server. It is
-/// the maximum segment lifetime of the Internet protocols.
-inline constexpr Duration kMaxPacketLifetime = std::chrono::minutes{2};
 
 struct IncomingReply {
   sim::Arrival arrival;

@@ -61,6 +61,7 @@ struct SimulatedHost::Daemon {
   sim::ScenarioTime save_time = sim::kNever;
   /// What happened while the daemon could not run. Each reply has its receive timestamp.
   std::vector<std::pair<IncomingReply, CounterTicks>> waiting_replies;
+  std::vector<std::pair<PtpDelivery, CounterTicks>> waiting_ptp_results;
   Duration suspended_duration{};
 };
 
@@ -72,6 +73,7 @@ SimulatedHost::SimulatedHost(const sim::Scenario& scenario, const RunDescription
       host_index_(host_index),
       counter_(scenario, host_index),
       network_(scenario, host_index, counter_, queues, relays, [this] { return read_bound(); }),
+      ptp_network_(scenario, host_index, counter_, [this] { return read_bound(); }),
       probe_schedule_(scenario, host_index),
       probe_time_(probe_schedule_.draw_next_time()),
       ground_truth_(scenario, host_index),
@@ -82,7 +84,7 @@ SimulatedHost::SimulatedHost(const sim::Scenario& scenario, const RunDescription
   if (options.observers.contains(host_index)) {
     observer_ = options.observers.at(host_index);
   }
-  if (run.estimator == kProductionEstimatorName) {
+  if (run.estimator == kProductionEstimatorName && !scenario.is_relay_fleet()) {
     refinement_scorer_.emplace(static_cast<std::uint32_t>(host_index));
   }
   advance_clock(now_);
@@ -107,8 +109,9 @@ void SimulatedHost::run_epoch(sim::ScenarioTime epoch_end, Tally& tally) {
     const sim::ScenarioTime timer_time = is_running ? find_timer_time() : sim::kNever;
     const sim::ScenarioTime save_time = can_save ? daemon_->save_time : sim::kNever;
     const sim::ScenarioTime reply_time = network_.get_next_reply_time();
+    const sim::ScenarioTime ptp_time = ptp_network_.get_next_time();
     const sim::ScenarioTime time =
-        select_min(select_min(timer_time, reply_time),
+        select_min(select_min(select_min(timer_time, reply_time), ptp_time),
                    select_min(select_min(probe_time_, resync_probe_time_), save_time));
     if (time >= epoch_end) {
       break;
@@ -122,6 +125,8 @@ void SimulatedHost::run_epoch(sim::ScenarioTime epoch_end, Tally& tally) {
     advance_clock(std::max(now_, time));
     if (time == reply_time) {
       receive_reply();
+    } else if (time == ptp_time) {
+      run_ptp_event();
     } else if (time == probe_time_) {
       take_probe(true);
       probe_time_ = probe_schedule_.draw_next_time();
@@ -154,6 +159,9 @@ void SimulatedHost::plan_epoch(sim::ScenarioTime epoch_end, std::size_t worker_i
     const CounterTicks send_counter = due.time_since_epoch().count();
     send_time = counter_.find_time(send_counter, send_time);
     const DuePoll poll = scheduler.take_due_poll(due);
+    if (ptp_network_.has_source(poll.server_index)) {
+      continue;
+    }
     network_.plan_request(poll, scheduler.get_plan(poll.server_index).get_follow_up_count(),
                           send_counter, send_time);
   }
@@ -185,10 +193,18 @@ WarmHostState SimulatedHost::export_state(Tally& tally) {
 }
 
 void SimulatedHost::send_packet(std::size_t server_index, FlowId flow_id, ByteView packet) {
+  if (ptp_network_.has_source(server_index)) {
+    ptp_network_.send_message(server_index, packet, now_);
+    return;
+  }
   if (daemon_->nic) {
     daemon_->nic->record_request({now_, now_counter_});
   }
   network_.send_request(server_index, flow_id, packet, now_counter_, now_);
+}
+
+void SimulatedHost::read_hardware_clock(std::size_t server_index, const PhcRequest& request) {
+  ptp_network_.read_clock(server_index, request, now_);
 }
 
 void SimulatedHost::start_save(ByteView encoded_calibration) {
@@ -289,6 +305,24 @@ void SimulatedHost::deliver_reply(const IncomingReply& reply, CounterTicks recei
                               now_counter_, transmit_counter);
 }
 
+void SimulatedHost::run_ptp_event() {
+  std::optional<PtpDelivery> delivery = ptp_network_.run_next_event(*tally_);
+  if (delivery && condition_.is_daemon_running()) {
+    deliver_ptp_result(*delivery, now_counter_);
+  } else if (delivery && daemon_) {
+    daemon_->waiting_ptp_results.emplace_back(std::move(*delivery), now_counter_);
+  }
+}
+
+void SimulatedHost::deliver_ptp_result(const PtpDelivery& delivery, CounterTicks receive_counter) {
+  if (const auto* reading = std::get_if<PhcReading>(&delivery.contents)) {
+    daemon_->host.handle_clock_reading(delivery.path_index, *reading, now_counter_);
+  } else {
+    daemon_->host.handle_packet(delivery.path_index, std::get<Bytes>(delivery.contents),
+                                receive_counter, now_counter_, delivery.transmit_counter);
+  }
+}
+
 void SimulatedHost::deliver_waiting_events() {
   if (daemon_->suspended_duration > Duration::zero()) {
     daemon_->host.handle_counter_discontinuity(std::exchange(daemon_->suspended_duration, {}),
@@ -296,6 +330,9 @@ void SimulatedHost::deliver_waiting_events() {
   }
   for (const auto& [reply, receive_counter] : std::exchange(daemon_->waiting_replies, {})) {
     deliver_reply(reply, receive_counter);
+  }
+  for (const auto& [delivery, receive_counter] : std::exchange(daemon_->waiting_ptp_results, {})) {
+    deliver_ptp_result(delivery, receive_counter);
   }
 }
 
@@ -425,6 +462,11 @@ void SimulatedHost::start_daemon() {
                                 .association = {.use_interleaved_mode = true},
                                 .min_delays = scenario_.get_declared_delays(site_index, index),
                                 .group = scenario_.servers[index].group});
+    if (const sim::Server& server = scenario_.servers[index]; server.needs_max_error()) {
+      settings.servers.back().kind =
+          server.kind == sim::SourceKind::kPtp ? SourceKind::kPtp : SourceKind::kPhc;
+      settings.servers.back().max_error = server.max_error;
+    }
   }
   settings.counter_identity = {.machine_id = fmt::format("host-{}", host_index_),
                                .boot_id = fmt::format("boot-{}", condition_.boot_index),
@@ -479,6 +521,7 @@ void SimulatedHost::stop_daemon() {
   }
   daemon_.reset();
   network_.close_sockets();
+  ptp_network_.cancel_reads();
 }
 
 }  // namespace curlew

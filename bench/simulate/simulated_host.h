@@ -16,6 +16,7 @@
 #include "bench/simulate/ground_truth.h"
 #include "bench/simulate/honest_bound.h"
 #include "bench/simulate/host_network.h"
+#include "bench/simulate/ptp_network.h"
 #include "bench/simulate/simulation.h"
 #include "curlew/clock_page.h"
 #include "host/host.h"
@@ -53,6 +54,7 @@ class SimulatedHost final : private HostActions {
   struct Daemon;
 
   void send_packet(std::size_t server_index, FlowId flow_id, ByteView packet) override;
+  void read_hardware_clock(std::size_t server_index, const PhcRequest& request) override;
   void start_save(ByteView encoded_calibration) override;
   [[nodiscard]] bool needs_save_contents() const override;
   void handle_exchange(const Exchange& exchange) override;
@@ -65,6 +67,8 @@ class SimulatedHost final : private HostActions {
   sim::ScenarioTime find_timer_time();
   void receive_reply();
   void deliver_reply(const IncomingReply& reply, CounterTicks receive_counter);
+  void run_ptp_event();
+  void deliver_ptp_result(const PtpDelivery& delivery, CounterTicks receive_counter);
   void complete_save();
   void update_history(bool is_last);
   void take_probe(bool is_scored);
@@ -91,6 +95,7 @@ class SimulatedHost final : private HostActions {
   bool has_counter_jumped_ = false;
   sim::HostCounter counter_;
   HostNetwork network_;
+  PtpNetwork ptp_network_;
 
   sim::ProbeSchedule probe_schedule_;
   sim::ScenarioTime probe_time_;
@@ -99,7 +104,7 @@ class SimulatedHost final : private HostActions {
   GroundTruth ground_truth_;
   HonestBound honest_bound_;
   HostScorer scorer_;
-  /// Unset for a reference estimator, whose bounds are no proofs.
+  /// Unset for a reference estimator, whose bounds are no proofs, and for a relay.
   std::optional<RefinementScorer> refinement_scorer_;
   ObservedTraffic traffic_;
   std::optional<ObservedCalibration> last_saved_;

@@ -173,7 +173,8 @@ class SimulatedFleet {
 
   /// Records the relays for as long as a request of epoch_ can be answered.
   void advance_relays() {
-    const sim::TimeSpan span{epoch_.start, std::min(epoch_.end + kMaxPacketLifetime, end_time_)};
+    const sim::TimeSpan span{epoch_.start,
+                             std::min(epoch_.end + sim::kMaxPacketLifetime, end_time_)};
     relays_->run_until(span.end);
     for (auto& [server_index, recording] : relay_recordings_) {
       recording.select_span(span);
