@@ -132,7 +132,7 @@ def print_row(cells: list[str]) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("host_count", type=int, nargs="?", default=60)
+    parser.add_argument("host_count", type=int, nargs="?", default=30)
     parser.add_argument("seed", type=int, nargs="?", default=1)
     parser.add_argument("thread_count", type=int, nargs="?")
     arguments = parser.parse_args()
