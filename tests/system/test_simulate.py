@@ -79,6 +79,18 @@ def test_trace_has_the_estimate_of_each_unanswered_probe(tmp_path: Path) -> None
             assert row["estimate_error_us"] == row["wide_latest_error_us"] == ""
 
 
+def test_trace_follows_relay_of_shortened_scenario(tmp_path: Path) -> None:
+    text = (SOURCE_DIRECTORY / "scenarios/relays-realistic.toml").read_text(encoding="utf-8")
+    scenario = tmp_path / "relays.toml"
+    scenario.write_text(text.replace('warmup = "6h"', 'warmup = "2m"'), encoding="utf-8")
+    arguments = ("trace", scenario, "--duration", "1m", "--relay")
+    rows = list(csv.DictReader(run_bench(tmp_path, *arguments, "B-relay2").stdout.splitlines()))
+    assert len(rows) == 60
+    assert all(abs(float(row["error_us"])) <= float(row["bound_us"]) <= 50 for row in rows)
+    result = run_bench(tmp_path, *arguments, "b1")
+    assert (result.returncode, 'no relay "b1"' in result.stderr) == (2, True)
+
+
 @pytest.mark.parametrize("name", ["report.pdf", "report.CSV", "report.html.gz"])
 def test_report_refuses_the_extension_of_another_format(tmp_path: Path, name: str) -> None:
     result = run_bench(tmp_path, "report", "--output", name)

@@ -1,3 +1,4 @@
+#include <algorithm>
 #include <cstdio>
 #include <memory>
 
@@ -5,9 +6,11 @@
 #include "bench/apps/curlew-bench/estimator_option.h"
 #include "bench/apps/curlew-bench/run_options.h"
 #include "bench/sim/fault_schedule.h"
+#include "bench/sim/relay_fleet.h"
 #include "bench/simulate/scenario_description.h"
 #include "bench/simulate/simulation.h"
 #include "common/duration_text.h"
+#include "common/text.h"
 #include "host/trace_writer.h"
 
 namespace curlew {
@@ -15,7 +18,8 @@ namespace {
 
 struct TraceOptions {
   ScenarioOptions scenario;
-  std::size_t host_index = 0;
+  std::optional<std::size_t> host_index;
+  std::optional<std::string> relay_name;
   std::string format = "probes";
   std::string estimator_name;
   bool runs_fleet = false;
@@ -110,23 +114,43 @@ void end_before_counter_reset(sim::Scenario& scenario, std::size_t host_index) {
   }
 }
 
+/// Returns the host to trace. For a relay, `scenario` becomes the relay fleet.
+Result<std::size_t> select_traced_host(const TraceOptions& options, sim::Scenario& scenario) {
+  if (options.relay_name) {
+    const auto relay = std::ranges::find_if(scenario.servers, [&](const sim::Server& server) {
+      return server.is_relay() && to_lower_case(server.name) == to_lower_case(*options.relay_name);
+    });
+    if (relay == scenario.servers.end()) {
+      return make_input_error(R"(--relay: the scenario has no relay "{}")", *options.relay_name);
+    }
+    const std::size_t server_index = relay - scenario.servers.begin();
+    scenario = sim::make_relay_fleet(scenario);
+    return scenario.find_relay_host(server_index);
+  }
+  if (!options.host_index) {
+    return make_input_error("--host or --relay is required");
+  }
+  if (*options.host_index >= scenario.get_host_count()) {
+    return make_input_error("--host must be between 0 and {}, got {}",
+                            scenario.get_host_count() - 1, *options.host_index);
+  }
+  return *options.host_index;
+}
+
 Result<int> run_trace_command(const TraceOptions& options) {
   CURLEW_ASSIGN_OR_RETURN(sim::Scenario scenario, load_selected_scenario(options.scenario));
-  if (options.host_index >= scenario.get_host_count()) {
-    return make_input_error("--host must be between 0 and {}, got {}",
-                            scenario.get_host_count() - 1, options.host_index);
-  }
+  CURLEW_ASSIGN_OR_RETURN(const std::size_t host_index, select_traced_host(options, scenario));
   const RunDescription run = describe_run(scenario, "trace");
   std::unique_ptr<SimulationObserver> printer;
   if (options.format == "replay") {
-    end_before_counter_reset(scenario, options.host_index);
-    printer = std::make_unique<ReplayPrinter>(scenario, options.host_index);
+    end_before_counter_reset(scenario, host_index);
+    printer = std::make_unique<ReplayPrinter>(scenario, host_index);
   } else {
     printer = std::make_unique<ProbePrinter>();
   }
-  SimulationOptions simulation{.observers = {{options.host_index, printer.get()}}};
+  SimulationOptions simulation{.observers = {{host_index, printer.get()}}};
   if (!options.runs_fleet) {
-    simulation.hosts = {options.host_index, options.host_index};
+    simulation.hosts = {host_index, host_index};
   }
   select_estimator(options.estimator_name, simulation);
   run_simulation(scenario, run, simulation, [](const Tally& /*batch*/) {});
@@ -140,7 +164,10 @@ void add_trace_command(Command& program) {
       program.add_subcommand("trace", "Print one simulated host's probes or exchanges as CSV");
   auto& options = command.make_options<TraceOptions>();
   add_scenario_options(command, options.scenario);
-  command.add_option("--host", options.host_index, "Index of the host").set_required();
+  const Option host = command.add_option("--host", options.host_index, "Index of the host");
+  command.add_option("--relay", options.relay_name, "Trace the machine of this relay instead")
+      .set_value_name("NAME")
+      .exclude_option(host);
   command
       .add_option("--format", options.format,
                   "probes: answers with ground truth; replay: input for curlewctl replay")
