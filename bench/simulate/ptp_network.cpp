@@ -16,10 +16,10 @@ constexpr std::uint8_t kFreeRunningClockClass = 248;
 }  // namespace
 
 PtpNetwork::PtpNetwork(const sim::Scenario& scenario, std::size_t host_index,
-                       sim::HostCounter& counter, BoundReader read_bound)
+                       CounterReader read_counter, BoundReader read_bound)
     : scenario_(scenario),
       true_clock_(scenario),
-      counter_(counter),
+      read_counter_(std::move(read_counter)),
       read_bound_(std::move(read_bound)) {
   const std::vector indexes = scenario.get_server_indexes(scenario.get_site_index(host_index));
   for (std::size_t path_index = 0; path_index < indexes.size(); ++path_index) {
@@ -40,9 +40,7 @@ void PtpNetwork::send_message(std::size_t path_index, ByteView message, sim::Sce
   sim::ScenarioTime arrival_time = now + kManagementDelay;
   if (source.settings->kind == sim::SourceKind::kPtp) {
     const sim::ScenarioTime departure_time = source.network.draw_departure_time(now);
-    if (departure_time != now) {
-      request.transmit_counter = counter_.get_ticks(departure_time);
-    }
+    request.transmit_counter = read_counter_(departure_time);
     arrival_time = source.network.draw_arrival(sim::Direction::kForward, departure_time).time;
   }
   if (arrival_time < now + sim::kMaxPacketLifetime) {
@@ -57,8 +55,8 @@ void PtpNetwork::read_clock(std::size_t path_index, const PhcRequest& request,
       now + source.latch_random.draw_duration(scenario_.nic_read_time);
   const sim::ScenarioTime end_time = now + scenario_.nic_read_time;
   PhcReading reading{.request_index = request.request_index,
-                     .counter_before = counter_.get_ticks(now),
-                     .counter_after = counter_.get_ticks(end_time)};
+                     .counter_before = read_counter_(now),
+                     .counter_after = read_counter_(end_time)};
   if (update_source(source, latch_time, false).is_down) {
     reading.error = "its device is down";
   }

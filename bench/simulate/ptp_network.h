@@ -9,7 +9,6 @@
 
 #include "bench/ptp_mock/mock_ptp.h"
 #include "bench/score/tally.h"
-#include "bench/sim/host_counter.h"
 #include "bench/sim/network_path.h"
 #include "bench/sim/server_model.h"
 #include "host/counter_identity.h"
@@ -22,7 +21,7 @@ struct PtpDelivery {
   /// The index among the host's servers.
   std::size_t path_index = 0;
   std::variant<Bytes, PhcReading> contents;
-  /// Set if poll_lockstep made the request leave after the host had sent it.
+  /// When the request that a PTP server answers left the host.
   std::optional<CounterTicks> transmit_counter;
 };
 
@@ -31,9 +30,10 @@ struct PtpDelivery {
 class PtpNetwork {
  public:
   using BoundReader = std::function<sim::BoundOffsets()>;
+  using CounterReader = std::function<CounterTicks(sim::ScenarioTime)>;
 
-  /// `scenario` and `counter` must outlive the network. Adaptive liars call `read_bound`.
-  PtpNetwork(const sim::Scenario& scenario, std::size_t host_index, sim::HostCounter& counter,
+  /// `scenario` must outlive the network. Adaptive liars call `read_bound`.
+  PtpNetwork(const sim::Scenario& scenario, std::size_t host_index, CounterReader read_counter,
              BoundReader read_bound);
 
   [[nodiscard]] bool has_source(std::size_t path_index) const {
@@ -81,7 +81,7 @@ class PtpNetwork {
 
   const sim::Scenario& scenario_;
   sim::TrueClock true_clock_;
-  sim::HostCounter& counter_;
+  CounterReader read_counter_;
   BoundReader read_bound_;
   /// By path index.
   std::map<std::size_t, Source> sources_;
