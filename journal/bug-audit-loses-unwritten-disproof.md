@@ -2,6 +2,10 @@
 
 **Status:** Closed for a fleet in which one host recorded the disproof, and a tested limit otherwise; see [the redesign](audit-evidence.md). The rest describes 0.5.0.
 
+**A destroyed end:** With every block from the evidence on corrupt, 26 of 994 damaged histories passed, because a power loss leaves a defect on a healthy host too. But that host
+boots and writes again, and a live copy only lacks the end of one block. `--fail-on-violation` now fails if the history ends in any other defect. A history whose end was
+deleted or cut off has the bytes of an earlier copy, so that remains a limit. `test_unreadable_end_fails_until_a_later_block_is_intact` tests both.
+
 **Found by:** the model tester of the history and the audit.
 
 **Symptom:** The host disproved six false declarations while its disk was read-only. The operator removed them and

@@ -26,3 +26,8 @@
 | End each segment at the durable ceiling | Each disk fault of 30 s would stop the time service, and a host with a read-only disk would never answer. The tests of full and stalled disks require the opposite. |
 | A ceiling that covers the 141 s of holdover | Every reboot would wait for three minutes, and a failed disk still outlasts it. |
 | Overwrite a preallocated ceiling file | It helps on a full disk only, and not on a file system that copies on write. Not built. |
+| Keep the ceiling in a file's modification time | It needs no free block, but a failed or read-only disk still has the two worlds. Not built. |
+| End the answers at the durable ceiling only while the system clock is wrong | The clock that matters is the next boot's, and a real-time clock can fail during the reboot. Not built. |
+
+Each design must act before the reboot, because the two worlds have the same inputs after it. Before it, the only inputs are those of a host with a failed disk and honest servers, or of
+a page without a daemon. So a design keeps the order exactly if it stops answering there, which is what `durable_ceiling` does.

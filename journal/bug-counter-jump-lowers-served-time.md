@@ -20,5 +20,11 @@
   if the kernel's clock loses the same time, or if the file is missing, as after a daemon of 0.4.0. The inputs are then those of a shorter
   downtime without a jump. Ending every contradiction at the end of the segment's span would cost minutes of answers each time.
   Until the daemon runs again, [only the library's check](bug-counter-jump.md) applies.
+- **Third fix.** A daemon that died between the contradiction of an unattended page and its next bound left a segment without answers, so its successor did not wait,
+  and answered 1.6 s below the page. A start now takes the last answering segment as unattended, also behind segments that only continue its estimate. A restart during any
+  contradiction of over 5 ms can therefore cost up to 141 s. `UndetectedCounterJumpKeepsTheOrderThroughASecondCrash` tests it with random steps and crashes.
+- **Limit.** If the counter, the kernel's clock and the servers go back by the same amount, every input equals that of a shorter downtime. Readers cannot write to the page,
+  so nothing records their answers. Only a wait for the segment's end at every restart would keep the order, and a restart must not interrupt the answers.
+  `EqualJumpsOfTheCounterAndAllServersRepeatOnlyThatTime` tests it.
 - **Test.** `tests/host/backward_counter_jump_test.cpp`, with the expected failure `UndetectedCounterJumpWithinADowntimeKeepsTheOrder`.
   Also `CounterMonitorTest`, `CounterFileTest` and `tests/system/test_counter_jump.py`, where time went back by 0.8 s without the second fix.

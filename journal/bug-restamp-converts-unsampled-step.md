@@ -2,6 +2,17 @@
 
 **Status:** Closed for a restart under systemd, and a limit for a step that is undone at once or while the service is stopped; see [the redesign](audit-evidence.md). The rest describes 0.5.0.
 
+**A second attempt** at those two found no rule that spares a healthy host. `test_unsampled_step_shows_only_in_the_order_of_a_capture` tests the limit.
+
+| Option | Why not |
+| --- | --- |
+| Refuse every system time once a running daemon gets a report of a step that its samples do not show | The kernel sends the same report when a time service sets the TAI offset, as chronyd does at its start, or steps by microseconds. The refusal would last for the whole history. |
+| Sample sooner | The daemon already samples when the report wakes it. Only a step that is undone within that latency, or during a pause, has no sample. |
+| Keep the timer while the service is stopped, with `FileDescriptorStorePreserve` | It needs systemd 254, and Debian 12 has 252. Each small correction during a stop would also void the whole history. |
+
+**A capture that is wholly on TAI** has no reversal, but its file's modification time is a system time. A last packet that is 3 to 38 s after it is now refused. A file that was
+written over 34 s after its last packet, as by `cp` without `-p`, equals a capture of system times from 37 s later, and remains a limit.
+
 **Found by:** a model, from the limits that the documents of 0.4.0 recorded.
 
 **Symptom:** A packet from a moment in which the system clock was set back, briefly or while the daemon was stopped, got

@@ -10,7 +10,12 @@
 - **Second fix.** On tmpfs, as in `/run` and `/dev/shm`, the search covers the nearest 10,000 directories of the mount. That finds a move to another parent, and a renamed parent. Each start pays for the search. `test_page_moved_within_a_tmpfs_must_stop_before_a_new_one_starts` shows it.
 - **Test.** `tests/system/test_directory_faults.py`: `test_paused_daemon_keeps_the_paths_of_its_deleted_directories` and `test_page_in_a_renamed_directory_must_stop_before_a_new_one_starts`.
 
-## Open
+- **Third fix.** A copy of the state directory has a link count of 1, which counted as proof of a deletion. The linked file now has its own inode number, so a copy proves nothing, and the daemon waits.
+- **Limit.** Without that link, as with an empty state directory or that of release 0.5.0, the daemon finds what it would at a first start or after a change of `runtime_dir`.
+  A wait would cost each of those 3 minutes. Only a container's reader could tell, from the root of its mount in `/proc/self/mountinfo`. That was not built: it would parse the mount table
+  every 5 ms of holdover, and a running reader of 0.5.0 would not have it. `EmptyStateDirectoryHidesAMoveUntilTheNextSave` tests the limit.
+
+## Before the wait
 
 A directory with a new parent is not found on a disk, beyond that limit, or where the daemon cannot read it.
 Nor is one that a daemon of 0.4.0 or earlier locked last.

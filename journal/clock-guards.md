@@ -50,8 +50,7 @@ stands in for a reboot with a new runtime directory then waited 169 s.
 | An unreported freeze, or a rate step beyond the envelope | See `bug-counter-jump.md`. The tests assert the recovery: 0.2 s after a freeze of 50 ms, 5 s after a step of 100 ppm. |
 | The counter and the servers go back by the same amount, within 5 ms, under a dead daemon | The inputs are those of a shorter downtime. |
 | A moved page that outlasts the wait, because its daemon served for over 30 s without a save | The calibration is that of a daemon that stopped earlier. |
-| A moved page on tmpfs that the search does not reach, of release 0.5.0, or whose state directory was replaced by a copy | It looks deleted. |
-| A second crash between the contradiction of an unattended page and the next bound | The page then looks like that of any contradiction. |
+| A moved page on tmpfs that the search does not reach, of release 0.5.0, or whose state directory was emptied | It looks deleted. |
 | Three denials of a leap second in the last 40 s, and then an outage | Requiring later denials would cost each restart across an ordinary month end 3 s of answers. |
 
 The daemon no longer writes a separate counter kind for a time namespace, nor guesses from the status file whether release 0.1.0 wrote a page.

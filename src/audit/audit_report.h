@@ -166,6 +166,8 @@ struct AuditedHost {
   std::map<FailureCause, EventSummary> interruptions;
   /// Parts of the history that could not be read, or that belong to another machine.
   std::vector<std::string> defects;
+  /// Whether the newest records are unreadable. They may have contradicted any earlier answer.
+  bool has_damaged_end = false;
 
   /// `part` must start at the end of `period`.
   void add_period(const GradedPeriod& part);

@@ -72,6 +72,9 @@ std::string format_result(const AuditedHost& host) {
   if (!host.durations.is_compliant()) {
     return "FAILED";
   }
+  if (host.has_damaged_end) {
+    return "DAMAGED HISTORY";
+  }
   return host.untraceable_period ? "NOT TRACEABLE" : "passed";
 }
 

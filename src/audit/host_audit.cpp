@@ -50,7 +50,7 @@ Result<AuditReport> audit_host(std::span<const std::filesystem::path> state_dire
       return make_input_error("no history of machine ID {}: {}", machine_id,
                               fmt::join(defects, "; "));
     }
-    defects.insert(defects.end(), file_defects.begin(), file_defects.end());
+    defects.insert(defects.end(), file_defects.messages.begin(), file_defects.messages.end());
     ContradictionFinder alias_finder;
     if (!foreign_block_counts.empty()) {
       CURLEW_ASSIGN_OR_RETURN(alias_finder, alias_scanner.find_contradictions(files, checkpoints));
@@ -61,6 +61,7 @@ Result<AuditReport> audit_host(std::span<const std::filesystem::path> state_dire
     }
     if (report) {
       report->host.state_directory = state_directories.front();
+      report->host.has_damaged_end = file_defects.has_damaged_end;
       report->host.defects = std::move(defects);
     }
     return report;

@@ -99,9 +99,9 @@ Result<IndexedHistory> IndexedHistory::index_files(
                                                          : time_range_finder.add_block(block));
     }
   };
-  CURLEW_ASSIGN_OR_RETURN(const std::vector<std::string> defects,
+  CURLEW_ASSIGN_OR_RETURN(const HistoryDefects defects,
                           read_history(*history.files_, add_block, history.selection_.stop_token));
-  history.defects_.insert(history.defects_.end(), defects.begin(), defects.end());
+  history.defects_.insert(history.defects_.end(), defects.messages.begin(), defects.messages.end());
   if (const std::optional<std::string>& boot_id = history.selection_.boot_id;
       boot_id ? std::ranges::count(boots.normalized_ids, *boot_id) == 0
               : has_counters && boots.normalized_ids.size() > 1) {

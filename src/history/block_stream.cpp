@@ -29,8 +29,10 @@ bool BlockStream::read_next_block() {
       return true;
     }
     fill_buffer(SIZE_MAX);
+    const bool is_incomplete = is_incomplete_block(unread_bytes_);
     defects_->messages.push_back(fmt::format("{}: {}", remainder_.file->path.string(),
                                              skip_defect(unread_bytes_, offset, result.error())));
+    defects_->has_damaged_end |= !is_incomplete || !unread_bytes_.empty();
   }
 }
 
@@ -75,6 +77,7 @@ void BlockStream::open_next_extent() {
 void BlockStream::add_read_error(const Error& error) {
   defects_->messages.push_back(error.message);
   defects_->unreadable_files.insert(remainder_.file);
+  defects_->has_damaged_end = true;
   remainder_.end_offset = remainder_.begin_offset;
 }
 

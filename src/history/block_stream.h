@@ -32,6 +32,9 @@ struct HistoryDefects {
   std::vector<std::string> messages;
   /// The files that had an I/O error, and so may hold more blocks.
   std::set<const HistoryFile*> unreadable_files;
+  /// Whether a defect follows the last block. A block that is only incomplete does not count,
+  /// because a read or a copy during a write has one.
+  bool has_damaged_end = false;
 };
 
 /// Reads the intact blocks of a list of extents through one small buffer. A mapping would raise

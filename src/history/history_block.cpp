@@ -255,6 +255,12 @@ std::size_t get_block_size(ByteView bytes) {
   return kBlockHeaderSize + reader.read_number<std::uint32_t>() + sizeof(std::uint32_t);
 }
 
+bool is_incomplete_block(ByteView bytes) {
+  const std::size_t prefix_size = std::min(bytes.size(), kMagic.size());
+  return std::ranges::equal(bytes.first(prefix_size), std::span(kMagic).first(prefix_size)) &&
+         get_block_size(bytes) > bytes.size();
+}
+
 [[gnu::flatten]] Result<> consume_block(ByteView& bytes, HistoryBlock& block) {
   ByteReader reader(bytes);
   reader.require_valid(std::ranges::equal(reader.read_bytes(kMagic.size()), kMagic));

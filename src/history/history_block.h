@@ -190,6 +190,9 @@ inline constexpr std::size_t kBlockHeaderSize = 16;
 /// Returns the size that the header at the start of `bytes` claims for its block.
 [[nodiscard]] std::size_t get_block_size(ByteView bytes);
 
+/// Returns whether `bytes` start as a block does, and end before it.
+[[nodiscard]] bool is_incomplete_block(ByteView bytes);
+
 /// Decodes the block at the start of `bytes`, and removes it from `bytes` if it is intact. `block`
 /// may be an earlier one, whose memory is then reused.
 [[nodiscard]] Result<> consume_block(ByteView& bytes, HistoryBlock& block);

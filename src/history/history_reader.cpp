@@ -139,6 +139,7 @@ HistoryDefects merge_history_files(std::span<const HistoryFile> files,
     FileSequence& selected = select_sequence(sequences, run_key);
     const StoredBlock& stored = selected.stream.get_current();
     handle_block(stored);
+    defects.has_damaged_end = false;
     run_key = stored.block.get_run_key();
     sequences.remove_if([&](FileSequence& other) {
       return &other != &selected &&
@@ -151,13 +152,14 @@ HistoryDefects merge_history_files(std::span<const HistoryFile> files,
   for (bool has_block = !sequences.empty(); has_block && !stop_token.stop_requested();
        has_block = sequences.front().stream.read_next_block()) {
     handle_block(sequences.front().stream.get_current());
+    defects.has_damaged_end = false;
   }
   return defects;
 }
 
-Result<std::vector<std::string>> read_history(std::span<const HistoryFile> files,
-                                              const StoredBlockHandler& handle_block,
-                                              const std::stop_token& stop_token) {
+Result<HistoryDefects> read_history(std::span<const HistoryFile> files,
+                                    const StoredBlockHandler& handle_block,
+                                    const std::stop_token& stop_token) {
   bool has_block = false;
   const auto forward_block = [&](const StoredBlock& stored) {
     has_block = true;
@@ -173,7 +175,7 @@ Result<std::vector<std::string>> read_history(std::span<const HistoryFile> files
         "{}: no readable history: {}", directory,
         defects.messages.empty() ? "curlewd has not written any yet" : defects.messages.front());
   }
-  return std::move(defects.messages);
+  return defects;
 }
 
 Result<> read_history_extent(const HistoryExtent& extent, const BlockHandler& handle_block) {

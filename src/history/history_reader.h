@@ -21,11 +21,10 @@ using StoredBlockHandler = std::function<void(const StoredBlock& stored)>;
                                                  const StoredBlockHandler& handle_block,
                                                  const std::stop_token& stop_token = {});
 
-/// As merge_history_files(), and returns the messages of the defects. Fails after a stop request,
-/// and without any intact block.
-[[nodiscard]] Result<std::vector<std::string>> read_history(std::span<const HistoryFile> files,
-                                                            const StoredBlockHandler& handle_block,
-                                                            const std::stop_token& stop_token = {});
+/// As merge_history_files(), but fails after a stop request, and without any intact block.
+[[nodiscard]] Result<HistoryDefects> read_history(std::span<const HistoryFile> files,
+                                                  const StoredBlockHandler& handle_block,
+                                                  const std::stop_token& stop_token = {});
 
 /// Calls `handle_block` for each intact block in `extent`. Fails if the file no longer has it.
 [[nodiscard]] Result<> read_history_extent(const HistoryExtent& extent,

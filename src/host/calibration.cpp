@@ -121,6 +121,10 @@ Calibration read_fields(ByteReader& reader, std::uint32_t version) {
   } else {
     reader.require_valid(TaggedDecoder::decode_message(reader.read_sized_bytes(), calibration));
   }
+  // A later release may permit more servers, which must not cost the ceiling.
+  if (version > kCalibrationVersion && calibration.servers.size() > kMaxServerCount) {
+    calibration.servers.clear();
+  }
   reader.require_valid(calibration.disputed_jump >= Duration{} &&
                        calibration.disputed_jump < kTimestampLimit &&
                        calibration.servers.size() <= kMaxServerCount &&

@@ -28,9 +28,10 @@ class HistoryFilesTest : public testing::Test {
  protected:
   std::vector<std::uint64_t> read_run_ids() {
     run_ids.clear();
-    defects = read_history(list_files(), [this](const StoredBlock& stored) {
-                collect_run_id(stored.block);
-              }).value();
+    defects = read_history(list_files(),
+                           [this](const StoredBlock& stored) { collect_run_id(stored.block); })
+                  .value()
+                  .messages;
     return run_ids;
   }
 
@@ -54,7 +55,8 @@ TEST_F(HistoryFilesTest, ReadsTheVersion1Fixture) {
   history_directory = CURLEW_SOURCE_DIRECTORY "/tests/audit/fixtures/v1/history";
   EXPECT_THAT(
       read_history(list_files(), [&](const StoredBlock& stored) { add_block(stored.block); })
-          .value(),
+          .value()
+          .messages,
       testing::IsEmpty());
   EXPECT_THAT(decode_history_blocks(encode_block(1), add_block), testing::IsEmpty());
   EXPECT_THAT(blocks, ElementsAre(make_block(1), make_block(1)));

@@ -30,7 +30,7 @@ class HistoryMergeTest : public testing::Test {
     const auto add_index = [&indexes](const StoredBlock& stored) {
       indexes.push_back(get_block_index(stored.block));
     };
-    defects = read_history(list_host_files(directories).value(), add_index).value();
+    defects = read_history(list_host_files(directories).value(), add_index).value().messages;
     return indexes;
   }
 

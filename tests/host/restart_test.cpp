@@ -265,6 +265,19 @@ TEST_F(RestartTest, CalibrationOfALaterReleaseGivesTheRateAndTheCeiling) {
   EXPECT_TRUE(alarms.empty());
 }
 
+TEST_F(RestartTest, CalibrationOfALaterReleaseWithMoreServersKeepsTheCeiling) {
+  kill_host();
+  Calibration saved = decode_calibration(disk.get_image().at("calibration")).value();
+  saved.servers.resize(kMaxServerCount + 1, saved.servers.front());
+  Bytes bytes;
+  encode_calibration(saved, bytes);
+  disk.restore_image({{"calibration", convert_to_later_version(bytes)}});
+  reboot_machine(saved.ceiling - 200ms - true_time);
+  start_host();
+  EXPECT_NEAR(to_seconds(run_until_answer()), 0.2, 0.01);
+  EXPECT_TRUE(alarms.empty());
+}
+
 TEST_F(RestartTest, CalibrationOfALaterReleaseKeepsTheAnswersInOneBoot) {
   kill_host();
   disk.restore_image(

@@ -338,10 +338,8 @@ def test_backup_directory_is_ordered_among_files_without_an_estimate(
     assert count_interruptions(report) == {"reboot": 2}
 
 
-@pytest.mark.parametrize(("corrupt_end_index", "expected_exit_code"), [(19, 3), (20, 0)])
-def test_step_counts_unless_every_later_block_is_corrupt(
-    tmp_path: Path, corrupt_end_index: int, expected_exit_code: int
-) -> None:
+@pytest.mark.parametrize("corrupt_end_index", [19, 20])
+def test_corrupt_blocks_do_not_hide_a_step(tmp_path: Path, corrupt_end_index: int) -> None:
     blocks = make_blocks(0, 100, served_error_ns=SECOND_NS) + make_blocks(100, 200)
     encoded_blocks = [bytearray(block.encode_block()) for block in blocks]
     for encoded_block in encoded_blocks[10:corrupt_end_index]:
@@ -349,5 +347,26 @@ def test_step_counts_unless_every_later_block_is_corrupt(
     host = write_history(tmp_path, *map(bytes, encoded_blocks))
     options = ("--json", "--fail-on-violation", *format_period(10, 20))
     result = run_program("curlewctl", "audit", "--state-dir", host, *options)
-    assert result.returncode == expected_exit_code
+    assert result.returncode == 3
     assert len(json.loads(result.stdout)["defects"]) == corrupt_end_index - 10
+
+
+@pytest.mark.parametrize("host_option", [["--state-dir"], []])
+@pytest.mark.parametrize(
+    ("damage", "expected_exit_code"), [("zeroed", 3), ("restored", 0), ("truncated", 0)]
+)
+def test_unreadable_end_fails_until_a_later_block_is_intact(
+    tmp_path: Path, host_option: list[str], damage: str, expected_exit_code: int
+) -> None:
+    """A truncation is the documented limit: a copy that was made earlier has the same bytes."""
+    *blocks, last_block = (block.encode_block() for block in make_blocks(0, 100))
+    ends = {
+        "zeroed": bytes(len(last_block)),
+        "restored": bytes(len(last_block)) + last_block,
+        "truncated": last_block[:-9],
+    }
+    host = write_history(tmp_path, *blocks, ends[damage])
+    options = ("--fail-on-violation", *format_period(10, 20))
+    result = run_program("curlewctl", "audit", *host_option, host, *options)
+    assert result.returncode == expected_exit_code
+    assert ("newest records are unreadable" in result.stderr) == (expected_exit_code == 3)

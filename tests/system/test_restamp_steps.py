@@ -103,6 +103,17 @@ def test_first_packet_is_unknown_after_a_step_that_was_undone_in_a_downtime(
     assert find_converted(tmp_path, command, [40]) == [is_converted]
 
 
+@pytest.mark.parametrize("command", ["restamp", "merge"])
+@pytest.mark.parametrize("history", ["undone_step", "downtime"])
+def test_unsampled_step_shows_only_in_the_order_of_a_capture(
+    tmp_path: Path, command: str, history: str
+) -> None:
+    """The documented limit: the first packet may be from 100 s, with the clock 60 s behind."""
+    write_history(tmp_path, *HISTORIES[history])
+    assert find_converted(tmp_path, command, [40, 150]) == [True, True]
+    assert find_converted(tmp_path, command, [41, 40, 150]) == [True, False, True]
+
+
 @pytest.mark.parametrize(
     ("last_line", "expected_row_count", "expected_exit_code"),
     [("50000000000", 2, 0), ("5000000000", 1, 1), ("5000000000\n", 2, 0)],

@@ -10,17 +10,24 @@ import subprocess
 import sys
 import time
 import uuid
+from collections.abc import Iterator
 from pathlib import Path
+from typing import Any
 
 import curlew
 import pytest
 from checked_readers import CheckedReaders, start_checked_readers
 from curlew_daemon import Host, start_local_servers
 from programs import BUILD_DIRECTORY, SOURCE_DIRECTORY, run_program, start_program, wait_until
+from scripted_server import get_addresses, start_scripted_servers
 
 RELEASE_DIRECTORY = SOURCE_DIRECTORY / "build/releases"
 # The arguments with which the reader program of each release runs two readers.
 RELEASES = {"0.1.0": [2], "0.5.0": [2, 0]}
+# A root dispersion of 26 is 396.7 us.
+HEALTHY_SETTINGS = (
+    'healthy_root_distance = "397us"\nhealthy_stratum = 1\nmax_reference_age = "5s"\n'
+)
 requires_releases = pytest.mark.skipif(
     not RELEASE_DIRECTORY.exists(), reason="scripts/build-releases.sh has not run"
 )
@@ -137,6 +144,89 @@ def test_previous_inline_reader_leaves_a_deleted_page_unless_it_has_the_first_li
                 assert unanswered_share == 0
             with host.start_daemon():
                 readers.wait_for_answers()
+
+
+def get_error_ns(host: Host) -> int:
+    sources = host.query_json("sources").get("sources") or [{}]
+    return sources[0].get("root_distance_ns") or 0
+
+
+@contextlib.contextmanager
+def start_previous_daemon(host: Host) -> Iterator[None]:
+    """Yields once release 0.5.0 has saved a calibration, and stops it in order."""
+    program = RELEASE_DIRECTORY / "0.5.0/build/bin/curlewd"
+    with start_program(program, "--config", host.config_path) as daemon:
+        wait_until((host.state_directory / "calibration").exists, "a save")
+        # That release takes a constant root distance for healthy after 2.1 s.
+        time.sleep(3)
+        yield
+        daemon.terminate()
+        assert daemon.wait(60) == 0
+
+
+@requires_releases
+@pytest.mark.parametrize(
+    ("root_dispersion", "changed_fields", "expected_errors_ns"),
+    [
+        (26, {}, range(5_000, 5_001)),
+        (26, {"root_dispersion": 30}, range(65_000, 67_000)),
+        (26, {"stratum": 10, "reference_id": bytes([127, 127, 1, 1]), "root_dispersion": 0}, None),
+        (1, {"stratum": 11, "reference_id": bytes([192, 0, 2, 1]), "root_dispersion": 0}, None),
+    ],
+    ids=["healthy", "grown_distance", "orphan", "child_of_orphan"],
+)
+@pytest.mark.parametrize("follows_rollback", [False, True])
+def test_upgrade_applies_max_error_only_to_a_healthy_server(
+    tmp_path: Path,
+    root_dispersion: int,
+    changed_fields: dict[str, Any],
+    expected_errors_ns: range | None,
+    follows_rollback: bool,
+) -> None:
+    with start_scripted_servers(1) as (server,):
+        server.header = server.header._replace(stratum=1, root_dispersion=root_dispersion)
+        host = Host(tmp_path, get_addresses([server]))
+        previous_config = host.config_path.read_text() + 'max_error = "5us"\n'
+        config = previous_config + HEALTHY_SETTINGS
+        if follows_rollback:
+            host.config_path.write_text(config)
+            with host.start_daemon():
+                wait_until(lambda: get_error_ns(host) == 5_000, "the use of max_error")
+        host.config_path.write_text(previous_config)
+        with start_previous_daemon(host):
+            server.header = server.header._replace(**changed_fields)
+            time.sleep(1)
+        refusal = run_program("curlewd", "--config", host.config_path)
+        assert (refusal.returncode, "survey" in refusal.stderr) == (2, True)
+        host.config_path.write_text(config)
+        with host.start_daemon() as daemon:
+            assert host.wait_for_status(process_id=daemon.pid)["loaded_calibration"]
+            if expected_errors_ns is not None:
+                wait_until(lambda: get_error_ns(host) in expected_errors_ns, "the declared error")
+                host.read_checked_time()
+            else:
+                wait_until(lambda: "healthy_stratum" in host.run_control("sources").stdout, "a key")
+                time.sleep(3)
+                assert host.query_json("status")["exchange_count"] == 0
+
+
+@requires_releases
+@pytest.mark.parametrize("previous_setting", ["", 'max_error = "10us"\n'])
+def test_upgrade_with_a_lower_max_error_trusts_healthy_servers(
+    tmp_path: Path, previous_setting: str
+) -> None:
+    with start_scripted_servers(1) as (server,):
+        server.header = server.header._replace(stratum=1, root_dispersion=26)
+        host = Host(tmp_path, get_addresses([server]))
+        config = host.config_path.read_text()
+        host.config_path.write_text(config + previous_setting)
+        with start_previous_daemon(host):
+            pass
+        host.config_path.write_text(config + 'max_error = "5us"\n' + HEALTHY_SETTINGS)
+        with host.start_daemon() as daemon:
+            assert host.wait_for_status(process_id=daemon.pid)["loaded_calibration"]
+            wait_until(lambda: get_error_ns(host) == 5_000, "the use of max_error")
+            host.read_checked_time()
 
 
 @requires_releases

@@ -37,6 +37,18 @@ Result<std::optional<UnixTime>> parse_period_end(std::string_view name,
   return *time;
 }
 
+/// Returns false, after a message, if lost records may have had evidence against `host`.
+bool check_history_end(const AuditedHost& host) {
+  if (host.has_damaged_end) {
+    fmt::print(
+        stderr,
+        "warning: {}: the newest records are unreadable, and may contradict earlier answers, "
+        "so --fail-on-violation fails; add a backup, or let curlewd write a later record\n",
+        host.state_directory.string());
+  }
+  return !host.has_damaged_end;
+}
+
 /// Returns whether every host was within the tolerance of UTC for the whole period.
 Result<bool> print_audit(const AuditOptions& options, const AuditSettings& settings,
                          bool use_json) {
@@ -60,11 +72,13 @@ Result<bool> print_audit(const AuditOptions& options, const AuditSettings& setti
   if (options.fleet_directories.empty() && !options.use_html) {
     CURLEW_ASSIGN_OR_RETURN(const AuditReport report, audit_host(hosts.front(), settings));
     print_report(report);
-    return is_passed(report.host.durations, !report.host.untraceable_period);
+    return check_history_end(report.host) &&
+           is_passed(report.host.durations, !report.host.untraceable_period);
   }
   CURLEW_ASSIGN_OR_RETURN(const FleetReport report, audit_fleet(hosts, settings));
   options.use_html ? write_audit_html(report, print_text) : print_report(report);
-  return is_passed(report.totals.durations, report.untraceable_host_count == 0);
+  return std::ranges::count_if(report.hosts, check_history_end) == std::ssize(report.hosts) &&
+         is_passed(report.totals.durations, report.untraceable_host_count == 0);
 }
 
 Result<int> run_audit(const AuditOptions& options, bool use_json) {
