@@ -1,6 +1,6 @@
 # A wide bound expired between the polls of a cold start
 
-**Partly fixed.** No answer is wrong.
+**Fixed** in 0.6.0 by [one rule for the polls of a start](acquisition-rounds.md), with interleaved servers too. No answer was wrong.
 
 - **Found by** the model developer who reran the reproduction of [duplicated requests](bug-duplicated-request-timestamp.md).
 - **Showed as** 85% to 94% of reads answered from 2 s to 17 s after a start behind a 400 us queue in the host's own device. Release 0.4.0 answered all.

@@ -3,6 +3,7 @@
 #include "estimator/bound/fault_model.h"
 #include "host/advertised_error.h"
 #include "host/host_state.h"
+#include "host/polling/acquisition_round.h"
 #include "ntp/local_reference.h"
 
 namespace curlew {
@@ -98,7 +99,7 @@ void Host::State::send_request(const DuePoll& poll, CounterTicks now, CounterTim
   if (is_admitted && server.ptp_source) [[unlikely]] {
     start_ptp_poll(poll, now, counter_time);
   } else if (is_admitted) {
-    if (poll.is_urgent || has_gained_or_lost_estimate()) {
+    if (poll.is_urgent || !timekeeper.get_published_estimate()) {
       server.association.skip_interleaved_mode();
     }
     const NtpPacket request = server.association.make_request(now, nonce_source);
@@ -165,13 +166,10 @@ bool Host::State::add_measurement(std::size_t server_index, const Measurement& m
        continuous_exchange->min_delays != exchange.min_delays)) [[unlikely]] {
     poll_scheduler.record_disagreement(server_index, now);
   }
-  if (timekeeper.is_uncalibrated_answer_expiring() &&
-      settings.get_min_poll_interval() <= PollScheduler::kShortRoundDuration) [[unlikely]] {
-    poll_scheduler.request_short_round();
-  }
-  if (has_gained_or_lost_estimate()) [[unlikely]] {
-    had_estimate = !had_estimate;
-    poll_scheduler.request_acquisition_burst(now);
+  if (const auto round_duration = find_acquisition_round(
+          timekeeper.get_published_estimate(), exchange, settings.poll_interval,
+          settings.get_min_poll_interval())) [[unlikely]] {
+    poll_scheduler.shorten_round(*round_duration, now);
   }
   const std::optional<Estimate>& estimate = timekeeper.get_published_estimate();
   if (server.ptp_source) [[unlikely]] {

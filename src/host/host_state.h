@@ -48,10 +48,6 @@ struct Host::State {
     }
   }
 
-  [[nodiscard]] bool has_gained_or_lost_estimate() const {
-    return had_estimate != static_cast<bool>(timekeeper.get_published_estimate());
-  }
-
   // Defined in host.cpp.
   /// Returns the duration from the latest event to the next timer.
   [[nodiscard]] Duration get_timer_delay() const;
@@ -122,8 +118,6 @@ struct Host::State {
   /// Raised by the first timer, because the constructor calls no action.
   std::string pending_rejection_message;
   bool is_load_pending = false;
-  /// Whether an estimate was published after the latest accepted exchange.
-  bool had_estimate = false;
   HostProgress progress;
   AlarmSet alarms;
   Timekeeper timekeeper;

@@ -151,10 +151,6 @@ class Timekeeper {
   [[nodiscard]] bool has_answer() const { return predict_reading().has_time(); }
   [[nodiscard]] Reading predict_reading() const { return publisher_.predict_reading(now_ticks_); }
 
-  /// Returns whether the rate is still so uncertain that the published bound is about to become too
-  /// wide for an answer.
-  [[nodiscard]] bool is_uncalibrated_answer_expiring() const;
-
  private:
   /// An answer of the previous boot was at most one bound ahead of true time, and a new one is at
   /// most one bound behind. The third bound covers the counter's frequency error.

@@ -242,18 +242,6 @@ bool Timekeeper::can_answer_after(const Estimate& estimate, Duration delay) {
          kMaxBoundNs;
 }
 
-bool Timekeeper::is_uncalibrated_answer_expiring() const {
-  // Bounds of at most 1 ms limit the rate to a narrower interval within 7 s.
-  constexpr double kMinRateWidthPpb = 600'000;
-  // The age of a quorum's oldest exchange at the default poll interval.
-  constexpr Duration kQuorumAge = std::chrono::milliseconds{500};
-  return published_estimate_ &&
-         published_estimate_->bound.max_rate.ppb - published_estimate_->bound.min_rate.ppb >
-             kMinRateWidthPpb &&
-         can_answer_after(*published_estimate_, {}) &&
-         !can_answer_after(*published_estimate_, kQuorumAge);
-}
-
 /// After a restart without a saved bound, the old segment knows the rate better than the first
 /// estimates do. It stays while it agrees with `estimate` and has the only answer, the narrower
 /// one, or the only fresh quorum.

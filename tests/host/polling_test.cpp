@@ -50,8 +50,7 @@ TEST_F(ColdStartPollingTest, WideBoundKeepsAnsweringWithInterleavedServers) {
   ASSERT_LT(run_until_answer(), 1s);
   unanswered_probe_count = 0;
   run_for(15s);
-  EXPECT_OPEN_BUG(unanswered_probe_count, testing::Eq(0), testing::Lt(250),
-                  "journal/bug-cold-start-bound-expires.md");
+  EXPECT_EQ(unanswered_probe_count, 0);
 }
 
 TEST_F(ColdStartPollingTest, FixedRateHasNoShortRounds) {

@@ -32,6 +32,19 @@ TEST_P(SlowPollingTest, LateServersGiveLastingAnswersWithinOnePoll) {
   expect_lasting_answers_after(GetParam());
 }
 
+TEST_P(SlowPollingTest, ServersThatFirstAdvertiseALargeErrorGiveLastingAnswersWithinTwoPolls) {
+  const std::vector<TestServer> healthy_servers = servers;
+  for (TestServer& server : servers) {
+    server.modify_reading = [](ReferenceReading& reading) { reading.root_dispersion = 100ms; };
+  }
+  start_host();
+  run_for(30s);
+  ASSERT_FALSE(read_clock().has_time());
+  servers = healthy_servers;
+  // In interleaved mode, the first exchange with the small error arrives one poll late.
+  expect_lasting_answers_after(2 * GetParam());
+}
+
 TEST_P(SlowPollingTest, UndecidedMonthEndCostsLessThanOnePoll) {
   const UnixTime midnight = std::chrono::sys_days{2027y / 7 / 1};
   reboot_machine(midnight - 3min - true_time);

@@ -20,9 +20,7 @@ constexpr std::int64_t kCompensationDivisor = 10;
 constexpr double kMaxPhaseStep = 0.02;
 /// A pause of this many poll intervals has saved more requests than a burst adds.
 constexpr std::int64_t kBurstPauseIntervalCount = 8;
-/// Up to this poll interval, regular polls acquire a lasting bound within seconds.
-constexpr Duration kMaxAcquisitionPollInterval = std::chrono::seconds{1};
-/// A schedule that is this many poll intervals ahead gets no acquisition burst, so that repeated
+/// A schedule that is this many poll intervals ahead gets no short round, so that repeated
 /// contradictions do not raise the mean request rate.
 constexpr std::int64_t kMaxLeadIntervalCount = 32;
 
@@ -69,8 +67,9 @@ DuePoll PollScheduler::take_due_poll(CounterTime now) {
   }
   const std::size_t server_index = take_slot(now);
   const PollPlan& plan = plans_[server_index];
-  const DuePoll poll{server_index, RequestKind::kRegular,
-                     (plan.is_halved && !plan.is_paired) || is_burst_round_};
+  const DuePoll poll{
+      server_index, RequestKind::kRegular,
+      (plan.is_halved && !plan.is_paired) || is_burst_round_ || short_slot_count_ > 0};
   if (plan.poll_count > 1) {
     schedule_extra_poll(server_index, now);
   }
@@ -108,10 +107,14 @@ void PollScheduler::schedule_next_slot(CounterTime now) {
     start_round();
   }
   schedule_slot(std::max(slot_end_, now));
+  if (short_slot_count_ > 0 && --short_slot_count_ > 0) [[unlikely]] {
+    shorten_slot(now);
+  }
 }
 
 void PollScheduler::start_burst(CounterTime now) {
   plans_ = {};
+  short_slot_count_ = 0;
   follow_up_mask_ = confirmation_mask_ = 0;
   next_confirmation_ = {};
   disagreement_expiries_ = {};
@@ -122,12 +125,19 @@ void PollScheduler::start_burst(CounterTime now) {
   schedule_slot(now);
 }
 
-void PollScheduler::request_acquisition_burst(CounterTime now) {
-  if (poll_interval_ > kMaxAcquisitionPollInterval &&
-      burst_round_duration_ > kMaxAcquisitionPollInterval &&
-      schedule_lead_ < kMaxLeadIntervalCount * poll_interval_) {
-    start_burst(now);
+void PollScheduler::shorten_round(Duration round_duration, CounterTime now) {
+  if (round_duration < poll_interval_ && schedule_lead_ < kMaxLeadIntervalCount * poll_interval_) {
+    short_slot_count_ = server_count_;
+    short_slot_duration_ = round_duration / server_count_;
+    shorten_slot(now);
   }
+}
+
+void PollScheduler::shorten_slot(CounterTime now) {
+  const Duration advance = std::max(next_due_ - now - short_slot_duration_, Duration::zero());
+  next_due_ -= advance;
+  slot_end_ -= advance;
+  schedule_lead_ += advance;
 }
 
 void PollScheduler::schedule_extra_poll(std::size_t server_index, CounterTime now) {
@@ -149,11 +159,6 @@ void PollScheduler::start_round() {
     schedule_lead_ = std::max(schedule_lead_, Duration::zero());
     round_duration =
         poll_interval_ + std::min(schedule_lead_, poll_interval_ / kCompensationDivisor);
-  }
-  if (std::exchange(needs_short_round_, false) && round_duration > kShortRoundDuration &&
-      poll_interval_ > kShortRoundDuration) {
-    round_duration = kShortRoundDuration;
-    is_burst_round_ = true;
   }
   schedule_lead_ += poll_interval_ - round_duration;
   slot_duration_ = round_duration / server_count_;

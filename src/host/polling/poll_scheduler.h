@@ -16,7 +16,7 @@ namespace curlew {
 struct DuePoll {
   std::size_t server_index = 0;
   RequestKind kind = RequestKind::kRegular;
-  /// Whether the measurement cannot wait for the next poll: in a burst, or at half the rate
+  /// Whether the measurement cannot wait for the next poll: in a short round, or at half the rate
   /// without a follow-up.
   bool is_urgent = false;
 };
@@ -27,8 +27,6 @@ struct DuePoll {
 /// next set_plan().
 class PollScheduler {
  public:
-  static constexpr Duration kShortRoundDuration = std::chrono::milliseconds{320};
-
   PollScheduler(std::size_t server_count, Duration poll_interval, std::uint64_t seed,
                 CounterTime now);
 
@@ -63,12 +61,9 @@ class PollScheduler {
   /// `now` may have any value.
   void start_burst(CounterTime now);
 
-  /// Starts a burst if `poll_interval` is too long for the rate limits to converge, unless one has
-  /// just started or several are not compensated yet.
-  void request_acquisition_burst(CounterTime now);
-
-  /// Limits the next round to kShortRoundDuration. Longer rounds compensate it, as after a burst.
-  void request_short_round() { needs_short_round_ = true; }
+  /// Polls every server once within `round_duration`, unless the schedule is already far ahead.
+  /// Longer rounds compensate that, as after a burst.
+  void shorten_round(Duration round_duration, CounterTime now);
 
  private:
   void schedule_extra_poll(std::size_t server_index, CounterTime now);
@@ -77,6 +72,7 @@ class PollScheduler {
   std::size_t take_slot(CounterTime time);
   void schedule_next_slot(CounterTime now);
   void start_round();
+  void shorten_slot(CounterTime now);
   void schedule_slot(CounterTime slot_start);
   [[nodiscard]] double draw_fraction();
 
@@ -91,7 +87,9 @@ class PollScheduler {
   /// How far the schedule is ahead of one round per poll interval.
   Duration schedule_lead_{};
   bool is_burst_round_ = false;
-  bool needs_short_round_ = false;
+  /// The next slots that shorten_round() limits, and their limit.
+  std::int64_t short_slot_count_ = 0;
+  Duration short_slot_duration_{};
   Duration slot_duration_{};
   /// Position of a poll in its slot, from 0 to 1: a random walk.
   double slot_phase_ = 0;
