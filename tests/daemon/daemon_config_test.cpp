@@ -56,6 +56,21 @@ TEST_F(DaemonConfigTest, PermitsOnlyProvedAnswersByDefault) {
       load_text(R"(server = [{address = "localhost"}])").value().route_floors.is_enabled());
 }
 
+TEST_F(DaemonConfigTest, ReadsTheQuietDirectionBoundAndItsMargin) {
+  const auto load_keys = [&](const std::string& keys) {
+    return load_text(keys + "\nserver = [{address = 'localhost'}]");
+  };
+  EXPECT_EQ(load_keys("route_floors = 'quiet_direction'").value().route_floors, kQuietRouteFloors);
+  EXPECT_EQ(load_keys("route_floors = 'quiet_direction'\nquiet_margin = '30us'")
+                .value()
+                .route_floors.quiet_margin,
+            std::chrono::microseconds{30});
+  for (const char* keys : {"route_floors = 'quiet'", "route_floors = 1",
+                           "route_floors = true\nquiet_margin = '30us'"}) {
+    EXPECT_NE(load_keys(keys).error().message.find("\"quiet_direction\""), std::string::npos);
+  }
+}
+
 TEST_F(DaemonConfigTest, RefusesAFeedThatTheRefclockLineDoesNotMark) {
   const std::pair<std::string_view, bool> cases[] = {
       {"refclock SOCK /run/a.sock refid CRLW poll 2 prefer delay 0.002 stratum 11", true},

@@ -97,22 +97,27 @@ TEST(SwarmTest, FailsIfScenarioCannotBeWritten) {
 }
 
 /// The parameter is the value of `route_floors`.
-class SwarmSettingTest : public testing::TestWithParam<bool> {
+class SwarmSettingTest : public testing::TestWithParam<RouteFloorsMode> {
  protected:
   static sim::Scenario load_with_setting(const std::filesystem::path& path) {
     sim::Scenario scenario = sim::load_scenario(path).value();
-    scenario.route_floors = make_route_floors(GetParam());
+    scenario.route_floors = {.mode = GetParam()};
     return scenario;
   }
 };
 
-INSTANTIATE_TEST_SUITE_P(RouteFloors, SwarmSettingTest, testing::Bool(),
-                         testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(RouteFloors, SwarmSettingTest,
+                         testing::Values(RouteFloorsMode::kOff, RouteFloorsMode::kCarried,
+                                         RouteFloorsMode::kQuietDirection),
+                         [](const auto& test) {
+                           return std::string(
+                               kRouteFloorsNames[static_cast<std::size_t>(test.param)]);
+                         });
 
 TEST_P(SwarmSettingTest, ShortSwarmBreaksNoPromise) {
   const TemporaryDirectory directory;
   const SwarmReport report = run_swarm({.scenario_count = 60,
-                                        .route_floors = make_route_floors(GetParam()),
+                                        .route_floors = {.mode = GetParam()},
                                         .max_shrink_count = 0,
                                         .output_directory = directory.get_path()})
                                  .value();

@@ -24,7 +24,7 @@ def make_crash(start_s: float) -> Fault:
     return make_fault("restart", start_s, start_s + 0.1, 3.7, (0, 0)) | {"seed": 0}
 
 
-def compute_answered_share(poll_interval_s: int, faults: list[Fault]) -> float:
+def compute_answered_share(poll_interval_s: int, faults: list[Fault], route_floors: str = "true") -> float:
     path = SOURCE_DIRECTORY / "scenarios/regressions/search/crash-at-detour-start.json"
     fields = json.loads(path.read_text()) | {"duration_s": 360, "poll_interval_s": poll_interval_s}
     fields["faults"] = [
@@ -34,7 +34,7 @@ def compute_answered_share(poll_interval_s: int, faults: list[Fault]) -> float:
     ]
     scenario = decode_scenario(json.dumps(fields).encode())
     trace = build_trace(scenario)
-    command = ReplayCommand(BUILD_DIRECTORY / "bin/curlewctl", "true")
+    command = ReplayCommand(BUILD_DIRECTORY / "bin/curlewctl", route_floors)
     query_counts = check_answers(trace, run_replay(command, scenario, trace)).query_counts
     return query_counts["answered"] / query_counts["all"]
 
@@ -59,8 +59,10 @@ FLAPS = [make_fault("detour", time_s, time_s + 10, 5e-4, (0, 1)) for time_s in r
 def test_faults_during_a_detour_keep_the_answers(
     poll_interval_s: int, control_faults: list[Fault], added_faults: list[Fault], min_share: float
 ) -> None:
+    all_faults = control_faults + added_faults
+    assert compute_answered_share(poll_interval_s, all_faults, "quiet_direction") > 0.98
     control_share = compute_answered_share(poll_interval_s, control_faults)
-    answered_share = compute_answered_share(poll_interval_s, control_faults + added_faults)
+    answered_share = compute_answered_share(poll_interval_s, all_faults)
     assert control_share > 0.95
     expect_open_bug(
         answered_share,

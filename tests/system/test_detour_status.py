@@ -22,5 +22,5 @@ def test_status_names_the_setting_that_keeps_answers(tmp_path: Path) -> None:
 
             line = wait_until(get_detour_line, "a limit of longer_route")
             assert line.startswith("Limit")
-            assert "route_floors = true" in line
+            assert "route_floors can keep answers" in line
             assert host.query_json("now")["time_ns"] is None

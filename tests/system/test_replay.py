@@ -192,7 +192,26 @@ def test_long_detour_is_answered_only_with_route_floors() -> None:
         row[5] += 3_000_000
     rows = [*make_rows(range(60)), *detour_rows]
     assert replay_and_check(rows)[-1]["status"] == "unsynchronized"
-    assert replay_and_check(rows, "--route-floors")[-1]["status"] == "synchronized"
+    for options in (
+        ["--route-floors"],
+        ["--route-floors=quiet_direction"],
+        ["--quiet-margin", "30us", "--route-floors=quiet_direction"],
+    ):
+        assert replay_and_check(rows, *options)[-1]["status"] == "synchronized"
+
+
+@pytest.mark.parametrize(
+    ("options", "message"),
+    [
+        (["--route-floors=quiet"], "expected true, false or quiet_direction"),
+        (["--route-floors", "--quiet-margin=30us"], "requires --route-floors=quiet_direction"),
+        (["--route-floors=quiet_direction", "--quiet-margin=30ms"], "expected 1us to 800us"),
+    ],
+)
+def test_invalid_route_floors_are_refused(options: list[str], message: str) -> None:
+    result = run_program("curlewctl", "replay", *options, "-", input="")
+    assert result.returncode == 2
+    assert message in result.stderr
 
 
 def test_trace_without_exchanges() -> None:

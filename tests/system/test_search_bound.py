@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import subprocess
 from collections.abc import Callable
 from pathlib import Path
@@ -27,8 +28,27 @@ SERVER = {
     "error_period_s": 100,
 }
 
-with_both_settings = pytest.mark.parametrize(
-    "settings", [[], ["--route-floors"]], ids=["default", "route_floors"]
+# In these, the changes in the quiet directions add up to more than the margin.
+OUTSIDE_QUIET_ASSUMPTION = {
+    "drift-rises-from-uncounted-level",
+    "excess-lie-tilts-rate",
+    "new-queue-hides-drift-3",
+    "noisy-queue-hides-fast-drift",
+    "opposite-jump-interrupts-drift",
+    "queued-block-undoes-hidden-drift",
+    "repeated-server-holdovers",
+    "restart-during-hidden-drift",
+    "restart-in-queue-hides-drift",
+    "silent-paths-outvote-drift",
+    "step-as-root-distance-shrinks",
+    "steps-hide-drift",
+    "two-way-cubic",
+}
+
+with_each_setting = pytest.mark.parametrize(
+    "settings",
+    [[], ["--route-floors"], ["--route-floors=quiet_direction"]],
+    ids=["default", "route_floors", "quiet_direction"],
 )
 
 
@@ -59,7 +79,7 @@ def write_scenario(directory: Path, faults: list[dict[str, Any]]) -> Path:
     return path
 
 
-@with_both_settings
+@with_each_setting
 @pytest.mark.parametrize("family_options", [[], ["--fabric"], ["--metro"], ["--excess-lie"]])
 def test_random_traces_have_no_violation(family_options: list[str], settings: list[str]) -> None:
     result = run_search(*settings, "search", *family_options, "--count", 30, "--jobs", 2)
@@ -67,7 +87,7 @@ def test_random_traces_have_no_violation(family_options: list[str], settings: li
     assert result.stdout.count("in 30 traces: coverage 0, rate 0, order 0, limit 0") == 2
 
 
-@with_both_settings
+@with_each_setting
 @pytest.mark.parametrize(
     "path",
     sorted((SOURCE_DIRECTORY / "scenarios/regressions/search").glob("*.json")),
@@ -75,7 +95,21 @@ def test_random_traces_have_no_violation(family_options: list[str], settings: li
 )
 def test_past_failure_has_no_violation(path: Path, settings: list[str]) -> None:
     result = run_search(*settings, "check", path)
-    assert result.returncode == 0, result.stdout + result.stderr
+    if settings == ["--route-floors=quiet_direction"] and path.stem in OUTSIDE_QUIET_ASSUMPTION:
+        assert "queries: answered" in result.stdout, result.stderr
+        assert not re.search("VIOLATION of (order|limit)", result.stdout)
+    else:
+        assert result.returncode == 0, result.stdout + result.stderr
+
+
+def test_repeated_server_holdovers_move_a_quiet_end_only_until_the_detour_ends() -> None:
+    path = SOURCE_DIRECTORY / "scenarios/regressions/search/repeated-server-holdovers.json"
+    scenario = decode_scenario(path.read_bytes())
+    detour_end_s = max(fault.end_s for fault in scenario.faults)
+    command = ReplayCommand(BUILD_DIRECTORY / "bin/curlewctl", "quiet_direction")
+    times_s, misses_ns = measure_misses(command, scenario)
+    assert 0 < misses_ns.max() < 200_000
+    assert times_s[misses_ns > 0].max() < detour_end_s + 2 < times_s[-1]
 
 
 def test_crash_at_detour_start_keeps_the_answers() -> None:

@@ -14,6 +14,8 @@ constexpr double kBlockTimeoutS = 2;
 /// The stored proved bounds reach back to the middle of a block that ends.
 constexpr double kProofSpacingS = 0.5;
 constexpr std::size_t kMaxProofCount = 16;
+/// Without the open block, a process that is shorter than a block would add none.
+constexpr std::size_t kMaxSavedSampleCount = 16;
 
 /// The carried interval's state starts with its path count, which is never this.
 constexpr std::uint8_t kStateMarker = 0xff;
@@ -155,6 +157,9 @@ void QuietBound::add_estimate(const Estimate& estimate) {
   if (proofs_.size() > kMaxProofCount) {
     proofs_.pop_front();
   }
+  if (!limits_) {
+    limits_ = vote_on_limits(proved);
+  }
   for (Server& server : state_.servers) {
     if (server.block_index < get_block_index(time_s - kBlockTimeoutS)) {
       close_block(server);
@@ -243,8 +248,12 @@ std::unique_ptr<point::ClockListener> QuietBound::clone_listener() const {
 }
 
 void QuietBound::save_state(ByteWriter& writer) const {
+  State saved = state_;
+  for (Server& server : saved.servers) {
+    server.samples.resize(std::min(server.samples.size(), kMaxSavedSampleCount));
+  }
   writer.write_number(kStateMarker);
-  writer.write_string(TaggedEncoder::encode_message(state_));
+  writer.write_string(TaggedEncoder::encode_message(saved));
 }
 
 void QuietBound::restore_state(ByteView state, const RestoreContext& context,

@@ -42,9 +42,14 @@ class QuietBound final : public DetourBound {
  private:
   /// One exchange, by direction.
   struct Sample {
-    Pair times_s;
-    Pair delays_us;
-    double server_error_us;
+    Pair times_s{};
+    Pair delays_us{};
+    double server_error_us = 0;
+
+    friend void visit_fields(MaybeConst<Sample> auto& sample, auto& visitor) {
+      visitor(sample.times_s[kForward], sample.times_s[kReverse], sample.delays_us[kForward],
+              sample.delays_us[kReverse], sample.server_error_us);
+    }
   };
 
   struct Server {
@@ -55,8 +60,8 @@ class QuietBound final : public DetourBound {
     double error_us = 0;
     /// Of the open block, or else of the next possible one.
     std::int64_t block_index = 0;
-    /// These two are not saved.
     std::vector<Sample> samples;
+    /// From the path; not saved.
     SlopeLimits slopes;
 
     friend void visit_tagged_fields(MaybeConst<Server> auto& server, auto&& visitor) {
@@ -65,6 +70,7 @@ class QuietBound final : public DetourBound {
       visitor(3, server.min_delays.reverse);
       visitor(4, server.error_us);
       visitor(5, server.block_index);
+      visitor(6, server.samples);
     }
   };
 

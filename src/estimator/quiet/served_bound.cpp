@@ -30,13 +30,18 @@ std::optional<Bound> select_served_bound(const Estimate& estimate, const OffsetL
     return proved;
   }
   Bound bound = proved;
-  bound.min_rate = std::clamp(point::to_rate(limits.slopes.limits_ppm[kForward]), proved.min_rate,
-                              estimate.rate);
-  bound.max_rate = std::clamp(point::to_rate(-limits.slopes.limits_ppm[kReverse]), estimate.rate,
-                              proved.max_rate);
+  const double min_error_us = std::min(kPaddedMarginCount * margin_us, kMaxPaddedErrorUs);
+  // These are the rate limits that so large a margin would give.
+  const double min_error_ppb =
+      1e3 * std::sqrt(2 * min_error_us * limits.slopes.max_curvature_ppm_per_s);
+  bound.min_rate.ppb =
+      std::max(proved.min_rate.ppb, std::min(point::to_rate(limits.slopes.limits_ppm[kForward]).ppb,
+                                             estimate.rate.ppb - min_error_ppb));
+  bound.max_rate.ppb = std::min(proved.max_rate.ppb,
+                                std::max(point::to_rate(-limits.slopes.limits_ppm[kReverse]).ppb,
+                                         estimate.rate.ppb + min_error_ppb));
   for (const std::size_t end : kDirections) {
-    const double error_us = std::max(limits.limits_us[end],
-                                     std::min(kPaddedMarginCount * margin_us, kMaxPaddedErrorUs));
+    const double error_us = std::max(limits.limits_us[end], min_error_us);
     if (!(std::min(error_us, proved_errors_us[end]) < kMaxErrorUs)) {
       return std::nullopt;
     }

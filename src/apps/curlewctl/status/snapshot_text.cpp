@@ -130,10 +130,10 @@ void add_daemon_rows(const ServiceSnapshot& snapshot, Rows& rows) {
     const bool is_stopped_by_detour =
         host.limit == ServiceLimit::kBoundTooWide && diagnosis->cause == BoundCause::kLongerRoute;
     rows.push_back(
-        {"Limit", fmt::format("{}: {}{}", get_name(diagnosis->cause), diagnosis->description,
-                              is_stopped_by_detour
-                                  ? "; only route_floors = true can keep answers through a detour"
-                                  : "")});
+        {"Limit",
+         fmt::format(
+             "{}: {}{}", get_name(diagnosis->cause), diagnosis->description,
+             is_stopped_by_detour ? "; only route_floors can keep answers through a detour" : "")});
     rows.push_back({"For 50 us", diagnosis->remedy});
   } else if (snapshot.is_daemon_running()) {
     rows.push_back(
