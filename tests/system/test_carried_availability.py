@@ -24,7 +24,9 @@ def make_crash(start_s: float) -> Fault:
     return make_fault("restart", start_s, start_s + 0.1, 3.7, (0, 0)) | {"seed": 0}
 
 
-def compute_answered_share(poll_interval_s: int, faults: list[Fault], route_floors: str = "true") -> float:
+def compute_answered_share(
+    poll_interval_s: int, faults: list[Fault], route_floors: str = "true"
+) -> float:
     path = SOURCE_DIRECTORY / "scenarios/regressions/search/crash-at-detour-start.json"
     fields = json.loads(path.read_text()) | {"duration_s": 360, "poll_interval_s": poll_interval_s}
     fields["faults"] = [

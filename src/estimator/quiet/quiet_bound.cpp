@@ -145,7 +145,6 @@ void QuietBound::add_estimate(const Estimate& estimate) {
   }
   const double time_s = get_time_s(bound.counter);
   offset_us_ = get_offset_us(estimate.time, bound.counter);
-  slope_ppm_ = point::to_slope_ppm(estimate.rate);
   const OffsetLimits proved{
       {get_offset_us(bound.latest, bound.counter), -get_offset_us(bound.earliest, bound.counter)},
       {time_s,
@@ -159,6 +158,7 @@ void QuietBound::add_estimate(const Estimate& estimate) {
   }
   if (!limits_) {
     limits_ = vote_on_limits(proved);
+    slope_ppm_ = point::to_slope_ppm(estimate.rate);
   }
   for (Server& server : state_.servers) {
     if (server.block_index < get_block_index(time_s - kBlockTimeoutS)) {
@@ -172,6 +172,9 @@ void QuietBound::add_estimate(const Estimate& estimate) {
     std::ranges::fill(state_.servers, Server{});
     limits_ = proved;
   }
+  const Pair& limits_ppm = limits_->slopes.limits_ppm;
+  slope_ppm_ = std::min(std::max(point::to_slope_ppm(estimate.rate), -limits_ppm[kReverse]),
+                        limits_ppm[kForward]);
 }
 
 Bound QuietBound::select_bound(const Estimate& estimate, const point::ClockView& /*clock*/) {

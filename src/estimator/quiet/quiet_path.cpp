@@ -16,6 +16,15 @@ constexpr std::size_t kMaxPositionCount = 12;
 constexpr double kMaxResidualShare = 1.0 / 6;
 constexpr double kMaxLagShare = 0.5;
 
+/// A block's lowest delay is defined only at the true slope. Soon after a start, the estimated one
+/// can be that of a ramp, which makes the ramp's direction look quiet and the other one noisy.
+bool is_slope_known(const SlopeLimits& slopes) {
+  constexpr double kMaxErrorPpm = 22;
+  constexpr double kRunDurationS = 32;
+  return (slopes.limits_ppm[kForward] + slopes.limits_ppm[kReverse]) / 2 <=
+         kMaxErrorPpm + slopes.max_curvature_ppm_per_s * kRunDurationS;
+}
+
 bool has_quiet_direction(const Block& block, std::size_t direction) {
   return ((block.quiet_mask >> direction) & 1U) != 0;
 }
@@ -119,7 +128,9 @@ void QuietPath::add_block(Block block, double slope_ppm, const SlopeLimits& slop
   blocks_.push_back(block);
   std::uint8_t quiet_mask = 0;
   for (const std::size_t direction : kDirections) {
-    quiet_mask |= is_quiet(direction, slope_ppm, margin_us) ? 1U << direction : 0;
+    if (is_slope_known(slopes) && is_quiet(direction, slope_ppm, margin_us)) {
+      quiet_mask |= 1U << direction;
+    }
   }
   for (Block& covered : std::span(blocks_).subspan(1)) {
     covered.quiet_mask |= quiet_mask;
