@@ -1,3 +1,5 @@
+#include <random>
+
 #include "cli/command.h"
 #include "history/history_recorder.h"
 #include "history/history_writer.h"
@@ -15,6 +17,7 @@ constexpr std::uint64_t kMaxHistorySize = std::uint64_t{1} << 40;
 struct GeneratorOptions {
   std::filesystem::path state_directory;
   Duration duration = std::chrono::hours{1};
+  bool is_noisy = false;
 };
 
 /// Records one publication and one status a second, with six servers, on a 1 GHz counter that
@@ -36,11 +39,22 @@ Result<int> write_history(const GeneratorOptions& options) {
   }
   HistoryRecorder recorder(page, settings, "host");
   HistoryWriter writer(options.state_directory / kHistoryDirectoryName, kMaxHistorySize);
+  std::mt19937_64 random(1);
+  std::uniform_int_distribution<std::int64_t> draw_distance_ns(25'000, 175'000);
+  std::array<std::int64_t, 2> distances_ns{200'000, 200'000};
   Bytes blocks;
   for (Duration elapsed{}; elapsed <= options.duration; elapsed += std::chrono::seconds{1}) {
     counter = elapsed.count();
     const std::int64_t time_ns = kTestEpochNs + elapsed.count();
-    page_writer.publish(make_test_publication(counter, time_ns, time_ns % 97));
+    Publication publication = make_test_publication(counter, time_ns, time_ns % 97);
+    if (options.is_noisy) {
+      for (std::int64_t& distance_ns : distances_ns) {
+        distance_ns = std::min(distance_ns + 2'000, draw_distance_ns(random));
+      }
+      publication.earliest_ns = time_ns - distances_ns[0];
+      publication.latest_ns = time_ns + distances_ns[1];
+    }
+    page_writer.publish(publication);
     recorder.record_status(status, addresses, counter);
     recorder.record_clock_sample({{counter, counter}, time_ns, elapsed.count()});
     if (recorder.is_flush_due(counter)) {
@@ -58,6 +72,9 @@ void define_program(Command& program) {
   auto& options = program.make_options<GeneratorOptions>();
   program.add_option("DIR", options.state_directory, "State directory").set_required();
   program.add_option("--duration", options.duration, "Length of the history");
+  program.add_flag(
+      "--noisy", options.is_noisy,
+      "Narrow each end at random times, as on a busy network; half of the bounds are within 50 us");
   program.set_action([&options] { return write_history(options); });
 }
 

@@ -66,6 +66,9 @@ the tolerance. Fleet figures add up the time of all hosts. A host fails unless i
 server errors.</dd></div>
 <div><dt>Proved without declarations</dt><dd>Within tolerance even if every declared minimum delay and
 server error is false. Where measurements disproved the declarations, only this bound counts.</dd></div>
+<div><dt>Refined</dt><dd>The share of time within tolerance once the servers' replies of the next 3
+minutes are taken into account too. It concerns the same answers, and needs no further assumption.
+Figures without this word use the bounds as the host served them.</dd></div>
 <div><dt>Route-compensated</dt><dd>Within tolerance, under one more assumption: while a detour or a
 queue delayed its packets, the host relied on what it had proved before.</dd></div>
 <div><dt>Above tolerance, unsynchronized</dt><dd>The host answered with a larger bound, or gave no

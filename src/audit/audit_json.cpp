@@ -72,12 +72,17 @@ Json make_period_json(const Period& period, const Json& details = Json::object()
 }
 
 Json make_shares_json(const Period& period, const GradeDurations& durations, const Json& details) {
+  const GradeDurations refined = durations.get_refined_durations();
   Json object = make_period_json(
       period, {{"within_tolerance", durations.get_share_within_tolerance()},
                {"proved", durations.get_share(durations.get_duration(Grade::kProved))},
                {"proved_without_declarations_ns",
                 make_total_json(durations.get_proved_without_declarations())},
-               {"within_tolerance_ns", make_total_json(durations.get_within_tolerance())}});
+               {"within_tolerance_ns", make_total_json(durations.get_within_tolerance())},
+               {"refined_within_tolerance", refined.get_share_within_tolerance()},
+               {"refined_proved", refined.get_share(refined.get_duration(Grade::kProved))},
+               {"refined_within_tolerance_ns", make_total_json(refined.get_within_tolerance())},
+               {"refined_proved_ns", make_total_json(refined.get_duration(Grade::kProved))}});
   for (std::size_t index = 0; index < kGradeCount; ++index) {
     const auto grade = static_cast<Grade>(index);
     object[fmt::format("{}_ns", get_name(grade))] = make_total_json(durations.get_duration(grade));
@@ -136,6 +141,11 @@ Json make_events_json(const auto& events_by_kind) {
   return array;
 }
 
+Json make_failure_json(const FailedPeriod& failed) {
+  return make_period_json(failed.period, {{"failed_ns", failed.failed_duration.count()},
+                                          {"kinds", list_names<Grade>(failed.grades)}});
+}
+
 Json make_host_json(const AuditedHost& host) {
   const std::optional<OffsetRange>& offset = host.system_clock.offset;
   Json object = {{"host_name", host.host_name},
@@ -153,6 +163,7 @@ Json make_host_json(const AuditedHost& host) {
         host.untraceable_period ? make_period_json(*host.untraceable_period) : Json()},
        {"interruptions", make_events_json(host.interruptions)},
        {"violation_count", host.violation_count},
+       {"refined_failed_periods", make_array(host.refined_failed_periods, make_failure_json)},
        {"declarations", make_array(host.declarations, make_declarations_json)},
        {"servers", make_array(host.servers, make_server_json)},
        {"defects", host.defects}}));
@@ -165,11 +176,11 @@ Json make_fleet_host_json(const AuditedHost& host, const std::vector<FleetTotals
     return make_shares_json(host.clip_days(day.period), host.sum_days(day.period), Json::object());
   });
   object["failed_periods"] = make_array(host.failed_periods, [](const FailedPeriod& failed) {
-    return make_period_json(failed.period, {{"failed_ns", failed.failed_duration.count()},
-                                            {"kinds", list_names<Grade>(failed.grades)},
-                                            {"max_bound_ns", make_bound_json(failed.max_bound)},
-                                            {"reasons", list_names<ServiceLimit>(failed.limits)},
-                                            {"causes", list_names<FailureCause>(failed.causes)}});
+    Json failure = make_failure_json(failed);
+    failure.update({{"max_bound_ns", make_bound_json(failed.max_bound)},
+                    {"reasons", list_names<ServiceLimit>(failed.limits)},
+                    {"causes", list_names<FailureCause>(failed.causes)}});
+    return failure;
   });
   Json& alarm_counts = object["alarm_counts"] = Json::object();
   for (const auto& [kind, events] : host.alarms) {
@@ -182,6 +193,7 @@ Json make_fleet_host_json(const AuditedHost& host, const std::vector<FleetTotals
 Json make_totals_json(const FleetTotals& totals) {
   return make_shares_json(totals.period, totals.durations,
                           {{"failed_host_count", totals.failed_host_count},
+                           {"refined_failed_host_count", totals.refined_failed_host_count},
                            {"worst_host_within_tolerance", totals.worst_share}});
 }
 

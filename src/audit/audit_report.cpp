@@ -6,6 +6,17 @@
 #include <numeric>
 
 namespace curlew {
+namespace {
+
+/// Calls `handle_day` with each UTC day of `period` and the duration of its part.
+void visit_days(const Period& period, const auto& handle_day) {
+  for (auto day = std::chrono::floor<std::chrono::days>(period.begin); day < period.end;
+       day += std::chrono::days{1}) {
+    handle_day(day, period.intersect_with({day, day + std::chrono::days{1}}).get_duration());
+  }
+}
+
+}  // namespace
 
 void GradeDurations::add_part(const GradedPeriod& part, Total duration) {
   add_duration(part.grade, duration);
@@ -16,7 +27,18 @@ void GradeDurations::add_part(const GradedPeriod& part, Total duration) {
 
 void GradeDurations::add_durations(const GradeDurations& other) {
   undeclared_total_ += other.undeclared_total_;
+  refined_wide_total_ += other.refined_wide_total_;
+  refined_carried_total_ += other.refined_carried_total_;
   std::ranges::transform(totals_, other.totals_, totals_.begin(), std::plus());
+}
+
+GradeDurations GradeDurations::get_refined_durations() const {
+  GradeDurations refined;
+  refined.totals_ = totals_;
+  refined.add_duration(Grade::kProved, refined_wide_total_ + refined_carried_total_);
+  refined.add_duration(Grade::kAboveTolerance, -refined_wide_total_);
+  refined.add_duration(Grade::kRouteCompensated, -refined_carried_total_);
+  return refined;
 }
 
 GradeDurations::Total GradeDurations::get_total() const {
@@ -81,10 +103,30 @@ void AuditedHost::add_period(const GradedPeriod& part) {
     join_failed_periods(failed_periods, kMaxFailedPeriodCount);
   }
   period = period.extend_over(part.period);
-  for (auto day = std::chrono::floor<std::chrono::days>(part.period.begin);
-       part.grade != Grade::kGap && day < part.period.end; day += std::chrono::days{1}) {
-    recorded_days[day].add_part(
-        part, part.period.intersect_with({day, day + std::chrono::days{1}}).get_duration());
+  if (part.grade != Grade::kGap) {
+    visit_days(part.period, [&](std::chrono::sys_days day, Duration duration) {
+      recorded_days[day].add_part(part, duration);
+    });
+  }
+}
+
+void AuditedHost::add_refined_period(const GradedPeriod& part) {
+  const Grade grade = part.get_refined_grade();
+  if (grade != part.grade) {
+    durations.add_refined_duration(part.grade, part.period.get_duration());
+    visit_days(part.period, [&](std::chrono::sys_days day, Duration duration) {
+      recorded_days[day].add_refined_duration(part.grade, duration);
+    });
+  } else if (grade >= Grade::kAboveTolerance) {
+    if (refined_failed_periods.empty() ||
+        refined_failed_periods.back().period.end != part.period.begin) {
+      refined_failed_periods.push_back({part.period});
+      join_failed_periods(refined_failed_periods, kMaxFailedPeriodCount);
+    }
+    FailedPeriod& failed = refined_failed_periods.back();
+    failed.period.end = part.period.end;
+    failed.failed_duration += part.period.get_duration();
+    failed.grades.set(static_cast<std::size_t>(grade));
   }
 }
 

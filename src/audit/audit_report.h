@@ -25,6 +25,10 @@ class GradeDurations {
   }
   /// Adds `duration` of `part`.
   void add_part(const GradedPeriod& part, Total duration);
+  /// Notes that later proofs make `duration` of the time with `grade` proved.
+  void add_refined_duration(Grade grade, Total duration) {
+    (grade == Grade::kAboveTolerance ? refined_wide_total_ : refined_carried_total_) += duration;
+  }
   void add_durations(const GradeDurations& other);
 
   [[nodiscard]] Total get_duration(Grade grade) const {
@@ -35,6 +39,8 @@ class GradeDurations {
   }
   /// The part of the proved time that is also within the tolerance without any declaration.
   [[nodiscard]] Total get_proved_without_declarations() const { return undeclared_total_; }
+  /// Returns the durations by the grades of the refined bounds.
+  [[nodiscard]] GradeDurations get_refined_durations() const;
   [[nodiscard]] Total get_total() const;
   [[nodiscard]] bool is_compliant() const { return get_within_tolerance() == get_total(); }
   /// Returns 1 only if `part` is the whole total.
@@ -46,6 +52,8 @@ class GradeDurations {
  private:
   std::array<Total, kGradeCount> totals_{};
   Total undeclared_total_{};
+  Total refined_wide_total_{};
+  Total refined_carried_total_{};
 };
 
 /// Returns the name of each `Enumeration` value whose bit is set.
@@ -157,6 +165,8 @@ struct AuditedHost {
   std::optional<Period> untraceable_period;
   /// At most kMaxFailedPeriodCount. The host was within the tolerance at every other time.
   std::vector<FailedPeriod> failed_periods;
+  /// Likewise for the refined bounds. They have only the periods, failed durations and grades.
+  std::vector<FailedPeriod> refined_failed_periods;
   std::size_t violation_count = 0;
   std::vector<ServerSummary> servers;
   std::vector<HostDeclarations> declarations;
@@ -171,6 +181,8 @@ struct AuditedHost {
 
   /// `part` must start at the end of `period`.
   void add_period(const GradedPeriod& part);
+  /// Adds what refinement changes in `part`. Parts come in ascending order.
+  void add_refined_period(const GradedPeriod& part);
   /// `days` is a part of `period` that starts and ends at midnight or at an end of `period`.
   [[nodiscard]] GradeDurations sum_days(const Period& days) const;
   /// Returns `days` without the time outside `period`.

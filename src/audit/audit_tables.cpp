@@ -70,7 +70,7 @@ std::string format_share(const GradeDurations& durations) {
 
 std::string format_result(const AuditedHost& host) {
   if (!host.durations.is_compliant()) {
-    return "FAILED";
+    return host.durations.get_refined_durations().is_compliant() ? "FAILED as served" : "FAILED";
   }
   if (host.has_damaged_end) {
     return "DAMAGED HISTORY";
@@ -104,35 +104,54 @@ void append_grade_rows(std::vector<AuditRow>& rows, const Period& period, Durati
                        format_percentage(durations, part));
   };
   const auto format_grade = [&](Grade grade) { return format_part(durations.get_duration(grade)); };
-  rows.insert(rows.end(), {{"From", format_time(period.begin)},
-                           {"To", format_time(period.end)},
-                           {"Tolerance", format_duration(tolerance)},
-                           {"Within tolerance", format_part(durations.get_within_tolerance())},
-                           {"Of which proved", format_grade(Grade::kProved)},
-                           {"Proved without declarations",
-                            format_part(durations.get_proved_without_declarations())},
-                           {"Of which route-compensated", format_grade(Grade::kRouteCompensated)},
-                           {"Above tolerance", format_grade(Grade::kAboveTolerance)},
-                           {"Contradicted", format_grade(Grade::kContradicted)},
-                           {"Unsynchronized", format_grade(Grade::kUnsynchronized)},
-                           {"No record", format_grade(Grade::kGap)}});
+  const GradeDurations refined = durations.get_refined_durations();
+  rows.insert(
+      rows.end(),
+      {{"From", format_time(period.begin)},
+       {"To", format_time(period.end)},
+       {"Tolerance", format_duration(tolerance)},
+       {"Within tolerance", format_part(durations.get_within_tolerance())},
+       {"Of which proved", format_grade(Grade::kProved)},
+       {"Proved without declarations", format_part(durations.get_proved_without_declarations())},
+       {"Of which route-compensated", format_grade(Grade::kRouteCompensated)},
+       {"Above tolerance", format_grade(Grade::kAboveTolerance)},
+       {"Contradicted", format_grade(Grade::kContradicted)},
+       {"Unsynchronized", format_grade(Grade::kUnsynchronized)},
+       {"No record", format_grade(Grade::kGap)},
+       {"Refined: within tolerance", format_part(refined.get_within_tolerance())},
+       {"Refined: proved", format_part(refined.get_duration(Grade::kProved))}});
 }
 
 AuditTable make_day_table(const FleetReport& report) {
-  AuditTable table{"Days",
-                   "The time of all hosts together, for each day.",
-                   {"UTC day", "Within tolerance", "Proved", "Failed hosts", "Worst host"}};
+  AuditTable table{
+      "Days",
+      "The time of all hosts together, for each day.",
+      {"UTC day", "Within tolerance", "Proved", "Refined", "Failed hosts", "Worst host"}};
   for (const FleetTotals& day : report.days) {
     const AuditedHost& host = report.hosts[day.worst_host_index];
     const GradeDurations worst = host.sum_days(day.period);
     table.rows.push_back(
         {format_days(day.period), format_share(day.durations),
          format_percentage(day.durations, day.durations.get_duration(Grade::kProved)),
-         std::to_string(day.failed_host_count),
+         format_share(day.durations.get_refined_durations()), std::to_string(day.failed_host_count),
          worst.is_compliant() ? "-"
                               : fmt::format("{} ({})", host.get_label(), format_share(worst))});
   }
   return table;
+}
+
+/// Returns the share of one host among `failed_host_count` in the rows of a table.
+std::vector<FailedPeriod> limit_failed_periods(std::vector<FailedPeriod> periods,
+                                               std::size_t failed_host_count) {
+  join_failed_periods(periods,
+                      std::max<std::size_t>(
+                          kFailedPeriodRowCount / std::max<std::size_t>(failed_host_count, 1), 1));
+  return periods;
+}
+
+AuditRow make_failure_row(const AuditedHost& host, const FailedPeriod& failed) {
+  return {host.get_label(), format_begin(failed.period), format_end(failed.period),
+          format_duration(ceil<std::chrono::milliseconds>(failed.failed_duration))};
 }
 
 AuditTable make_failed_period_table(const HostList& hosts, std::size_t failed_host_count) {
@@ -141,16 +160,11 @@ AuditTable make_failed_period_table(const HostList& hosts, std::size_t failed_ho
       "When each failed host was outside the tolerance, and why; worst host first. A row can join "
       "nearby failures. At every other audited time, the host was within the tolerance.",
       {"Host", "From", "To", "Time failed", "Largest bound", "What happened"}};
-  const std::size_t max_period_count =
-      std::max<std::size_t>(kFailedPeriodRowCount / std::max<std::size_t>(failed_host_count, 1), 1);
   for (const AuditedHost* host : hosts) {
-    std::vector<FailedPeriod> periods = host->failed_periods;
-    join_failed_periods(periods, max_period_count);
-    for (const FailedPeriod& failed : periods) {
-      table.rows.push_back(
-          {host->get_label(), format_begin(failed.period), format_end(failed.period),
-           format_duration(ceil<std::chrono::milliseconds>(failed.failed_duration)),
-           format_max_bound(failed.max_bound), describe_failure(failed)});
+    for (const FailedPeriod& failed :
+         limit_failed_periods(host->failed_periods, failed_host_count)) {
+      AuditRow& row = table.rows.emplace_back(make_failure_row(*host, failed));
+      row.insert(row.end(), {format_max_bound(failed.max_bound), describe_failure(failed)});
     }
   }
   return table;
@@ -165,7 +179,7 @@ std::vector<AuditTable> make_host_tables(const HostList& hosts) {
   AuditTable host_table{"Hosts",
                         "The result of each host, worst first. Configuration refers to the tables "
                         "Servers and Declared fault models.",
-                        {"Host", "Machine ID", "Result", "Within tolerance", "Proved",
+                        {"Host", "Machine ID", "Result", "Within tolerance", "Proved", "Refined",
                          "Largest bound", "System clock", "System clock offset", "Configuration"}};
   std::map<std::vector<AuditRow>, std::string> labels_by_configuration;
   int configuration_count = 0;
@@ -188,8 +202,9 @@ std::vector<AuditTable> make_host_tables(const HostList& hosts) {
     host_table.rows.push_back(
         {host->get_label(), host->machine_id, format_result(*host), format_share(durations),
          format_percentage(durations, durations.get_duration(Grade::kProved)),
-         format_max_bound(host->max_bound), format_system_clock(host->system_clock),
-         format_offset_range(host->system_clock.offset), entry->second});
+         format_share(durations.get_refined_durations()), format_max_bound(host->max_bound),
+         format_system_clock(host->system_clock), format_offset_range(host->system_clock.offset),
+         entry->second});
   }
   tables.insert(tables.begin(), std::move(host_table));
   return tables;
@@ -285,6 +300,22 @@ std::string format_max_bound(Duration bound) {
   return bound != Duration::zero() ? format_duration(bound) : "-";
 }
 
+AuditTable make_refined_failure_table(std::span<const AuditedHost* const> hosts,
+                                      std::size_t failed_host_count) {
+  AuditTable table{"Failed periods after refinement",
+                   "What remains of the failed periods once later proofs have narrowed the bounds. "
+                   "A row can join nearby failures.",
+                   {"Host", "From", "To", "Time failed", "Kinds"}};
+  for (const AuditedHost* host : hosts) {
+    for (const FailedPeriod& failed :
+         limit_failed_periods(host->refined_failed_periods, failed_host_count)) {
+      table.rows.emplace_back(make_failure_row(*host, failed))
+          .push_back(join_names(list_names<Grade>(failed.grades)));
+    }
+  }
+  return table;
+}
+
 std::vector<AuditFinding> make_findings(const FleetReport& report) {
   const std::string hosts = format_count(std::ssize(report.hosts), "host");
   const std::string tolerance = format_duration(report.tolerance);
@@ -297,6 +328,13 @@ std::vector<AuditFinding> make_findings(const FleetReport& report) {
   if (const std::size_t count = report.totals.failed_host_count; count != 0) {
     findings.push_back({false, fmt::format("Failed: {} cannot show a bound within {} {}.",
                                            format_hosts(count), tolerance, period)});
+    const std::size_t refined_count = report.totals.refined_failed_host_count;
+    findings.push_back(
+        {refined_count == 0 && report.untraceable_host_count == 0,
+         refined_count == 0
+             ? fmt::format("With refined bounds, {} stayed within {} {}.", hosts, tolerance, period)
+             : fmt::format("With refined bounds, {} still cannot show it.",
+                           format_hosts(refined_count))});
   } else if (report.untraceable_host_count == 0) {
     findings.push_back(
         {true, fmt::format("Passed: {} stayed within {} {}.", hosts, tolerance, period)});
@@ -353,8 +391,10 @@ std::vector<AuditRow> make_summary_rows(const AuditReport& report) {
 }
 
 std::vector<AuditRow> make_summary_rows(const FleetReport& report) {
-  std::vector<AuditRow> rows = {{"Hosts", std::to_string(report.hosts.size())},
-                                {"Failed hosts", std::to_string(report.totals.failed_host_count)}};
+  std::vector<AuditRow> rows = {
+      {"Hosts", std::to_string(report.hosts.size())},
+      {"Failed hosts", std::to_string(report.totals.failed_host_count)},
+      {"Failed hosts, refined", std::to_string(report.totals.refined_failed_host_count)}};
   append_grade_rows(rows, report.totals.period, report.tolerance, report.totals.durations);
   return rows;
 }
@@ -414,6 +454,7 @@ std::vector<AuditTable> make_fleet_tables(const FleetReport& report) {
   });
   std::vector<AuditTable> tables = {
       make_failed_period_table(hosts, report.totals.failed_host_count),
+      make_refined_failure_table(hosts, report.totals.refined_failed_host_count),
       make_traceability_table(hosts),
       make_event_table(hosts),
       make_rejection_table(hosts),

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -21,6 +22,10 @@ struct AuditTable {
 
 /// Returns "-" for zero, which means that there was no answer.
 [[nodiscard]] std::string format_max_bound(Duration bound);
+
+/// `failed_host_count` of the `hosts` have rows.
+[[nodiscard]] AuditTable make_refined_failure_table(std::span<const AuditedHost* const> hosts,
+                                                    std::size_t failed_host_count);
 
 /// One conclusion of a fleet's report.
 struct AuditFinding {

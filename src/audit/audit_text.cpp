@@ -55,6 +55,7 @@ void write_audit_text(const AuditReport& report, const TextSink& write_text) {
              fmt::format("{}", fmt::join(list_names<ServiceLimit>(violation.limits), ", ")),
              describe_failure(to_failed_period(violation))});
       });
+  write_text_table(make_refined_failure_table(std::array{&report.host}, 1), write_text);
   write_event_table("Gaps", {"Start", "Duration", "What happened"}, report.gaps, write_text,
                     [](const GradedPeriod& gap) {
                       return make_period_row(gap.period, {describe_failure(to_failed_period(gap))});

@@ -82,6 +82,9 @@ void Auditor::grade_block(const HistoryBlock& block, const Segment& later_estima
   if (transition == BlockTransition::kRepetition) {
     return;
   }
+  if (transition >= BlockTransition::kCounterRestart) {
+    span_grader_.get_refined_grader().finish_run();
+  }
   system_clock_grader_.start_block(block, transition);
   status_explainer_.start_block(block, transition);
   has_declarations_ = has_declarations_ || may_have_declarations(block);
@@ -102,6 +105,7 @@ void Auditor::grade_block(const HistoryBlock& block, const Segment& later_estima
       add_alarm(record);
     }
   });
+  span_grader_.get_refined_grader().add_block(block);
   contradiction_finder_.add_block(block, later_estimate);
   const std::optional<Period> untraceable_period = traceability_tracker_.add_block(
       block, transition, block_period, contradiction_finder_.get_holdover_tracker());
@@ -165,6 +169,7 @@ Result<AuditReport> Auditor::finish_report(const ContradictionFinder& alias_find
       system_clock_grader_.add_contradiction(part, cause);
     }
   });
+  add_unrefined_periods(period);
   report_.host.period = {period.begin, period.begin};
   GradedPeriod joined{report_.host.period};
   Duration unexplained_duration{};
@@ -178,6 +183,7 @@ Result<AuditReport> Auditor::finish_report(const ContradictionFinder& alias_find
     if ((part.causes & to_causes(FailureCause::kFalseDeclarations)).any()) {
       report_.host.doubted_declaration_duration += part.period.get_duration();
     }
+    report_.host.add_refined_period(part);
     if (part.grade == joined.grade &&
         (part.grade != Grade::kProved || part.undeclared_grade == joined.undeclared_grade)) {
       joined.append_period(part);
@@ -190,6 +196,18 @@ Result<AuditReport> Auditor::finish_report(const ContradictionFinder& alias_find
   report_.host.system_clock = system_clock_grader_.summarize_period(period);
   server_tracker_.finish_report();
   return std::move(report_);
+}
+
+void Auditor::add_unrefined_periods(const Period& period) {
+  const auto add_period = [&](const Period& unrefined_period) {
+    if (const Period part = period.intersect_with(unrefined_period); !part.is_empty()) {
+      timeline_.add_period({.period = part, .grade = Grade::kGap, .is_unrefined = true});
+    }
+  };
+  RefinedGrader& grader = span_grader_.get_refined_grader();
+  grader.finish_run();
+  grader.get_failures().visit_elements(add_period);
+  contradiction_finder_.list_unrefined_periods().visit_periods(add_period);
 }
 
 void Auditor::add_alarm(const AlarmRecord& record) {

@@ -56,6 +56,8 @@ class Auditor {
   /// Counts an interruption of the time service, and makes it a cause of failures in `period`.
   void add_interruption(FailureCause cause, const Period& period);
   void add_cause(FailureCause cause, const Period& period);
+  /// Marks the answers in `period` that later proofs do not bring within the tolerance.
+  void add_unrefined_periods(const Period& period);
   void add_graded_period(GradedPeriod part);
 
   AuditSettings settings_;

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "client/segment_builder.h"
+#include "history/bound_refiner.h"
 
 namespace curlew {
 namespace {
@@ -192,6 +193,16 @@ void ContradictionFinder::visit_periods(
   for (const auto& entry : periods_by_cause_) {
     entry.second.visit_periods([&](const Period& period) { handle_period(period, entry.first); });
   }
+}
+
+PeriodSet ContradictionFinder::list_unrefined_periods() const {
+  constexpr Duration kMargin = kRefinementHorizon + std::chrono::seconds{1};
+  PeriodSet periods;
+  visit_periods([&](const Period& period, FailureCause /*cause*/) {
+    const Period part = period.intersect_with(kAllTime);
+    periods.add_period({part.begin - kMargin, part.end + kMargin});
+  });
+  return periods;
 }
 
 [[gnu::always_inline]] inline void ContradictionFinder::add_span(const ServedSpan& span) {

@@ -51,6 +51,9 @@ class ContradictionFinder {
   /// The periods of each cause come in ascending order.
   void visit_periods(const std::function<void(const Period&, FailureCause)>& handle_period) const;
 
+  /// Returns the served times whose refined bounds could rest on a contradicted answer.
+  [[nodiscard]] PeriodSet list_unrefined_periods() const;
+
   [[nodiscard]] HostEvidence make_evidence() const;
 
   /// As of the last block.

@@ -57,6 +57,7 @@ AuditedHost make_unrecorded_host(const std::filesystem::path& state_directory, c
                    .period = {period.begin, period.begin},
                    .defects = {std::move(defect)}};
   host.add_period({.period = period, .causes = to_causes(FailureCause::kNoHistory)});
+  host.add_refined_period({.period = period});
   host.system_clock.durations = host.durations;
   return host;
 }
@@ -112,6 +113,7 @@ std::vector<FleetTotals> list_days(const FleetReport& report) {
 void add_host(FleetTotals& totals, std::size_t host_index, const GradeDurations& durations) {
   totals.durations.add_durations(durations);
   totals.failed_host_count += durations.is_compliant() ? 0 : 1;
+  totals.refined_failed_host_count += durations.get_refined_durations().is_compliant() ? 0 : 1;
   if (const double share = durations.get_share_within_tolerance(); share < totals.worst_share) {
     totals.worst_share = share;
     totals.worst_host_index = host_index;

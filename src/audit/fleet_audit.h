@@ -13,6 +13,7 @@ struct FleetTotals {
   Period period;
   GradeDurations durations;
   std::size_t failed_host_count = 0;
+  std::size_t refined_failed_host_count = 0;
   /// The host with the lowest share within the tolerance, and that share.
   std::size_t worst_host_index = 0;
   double worst_share = 1;

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <concepts>
 #include <map>
 #include <set>
 #include <utility>
@@ -35,6 +36,25 @@ struct BootList {
     }
   }
 };
+
+/// Returns `range` with `margin` more on each side. Saturates.
+ValueRange widen_range(ValueRange range, __int128_t margin) {
+  return {static_cast<std::int64_t>(std::max<__int128_t>(range.min_value - margin, INT64_MIN)),
+          static_cast<std::int64_t>(std::min<__int128_t>(range.max_value + margin, INT64_MAX))};
+}
+
+/// Returns whether the proofs and alarms of `block` are dated within `range`.
+bool is_block_in_range(const HistoryBlock& block, ValueKind kind, ValueRange range) {
+  ValueRange values;
+  if (kind == ValueKind::kServedTime) {
+    values = find_served_times(block);
+  } else if (kind == ValueKind::kSystemTime) {
+    values.add_value(block.system_time.time_since_epoch().count());
+  } else {
+    values.add_value(static_cast<std::int64_t>(block.end_counter));
+  }
+  return values.overlaps_range(range) || !block.alarms.empty();
+}
 
 }  // namespace
 
@@ -90,6 +110,12 @@ Result<IndexedHistory> IndexedHistory::index_files(
     if (is_thinned) {
       return;
     }
+    history.max_ticks_per_second_ =
+        std::max(history.max_ticks_per_second_, block.counter_identity.nominal_ticks_per_second);
+    if (history.get_value_kind() == ValueKind::kServedTime) {
+      history.add_to_extents(stored.extent, find_served_times(block));
+      return;
+    }
     if (!has_counters) {
       history.clock_steps_.add_block(block);
     }
@@ -128,6 +154,8 @@ Result<IndexedHistory> IndexedHistory::index_files(
         alias_scanner.find_contradictions(files, checkpoints, history.selection_.stop_token));
     history.finder_.add_periods(finder);
   }
+  history.unrefined_periods_ =
+      std::make_shared<PeriodSet>(history.finder_.list_unrefined_periods());
   return history;
 }
 
@@ -139,6 +167,10 @@ Result<SystemTimeRestamper> IndexedHistory::load_system_times(ValueRange range) 
   return load_range(
       range, SystemTimeRestamper(UnixTime{Duration{range.min_value}},
                                  UnixTime{Duration{range.max_value}}, selection_.max_slew_ppm));
+}
+
+Result<StampRefiner> IndexedHistory::load_stamps(ValueRange range) const {
+  return load_range(range, StampRefiner(range));
 }
 
 bool IndexedHistory::is_selected(const HistoryBlock& block) const {
@@ -163,19 +195,41 @@ void IndexedHistory::add_to_extents(const HistoryExtent& location, const ValueRa
 
 template <typename AnyRestamper>
 Result<AnyRestamper> IndexedHistory::load_range(ValueRange range, AnyRestamper restamper) const {
-  const BlockHandler add_block = [&](const HistoryBlock& block) {
-    if (is_selected(block)) {
-      restamper.add_block(block);
-    }
-  };
+  constexpr bool kIsRestamper = !std::same_as<AnyRestamper, StampRefiner>;
+  const ValueKind kind = get_value_kind();
+  const auto refined_history = selection_.keeps_served_bounds
+                                   ? nullptr
+                                   : std::make_shared<RefinedHistory>(unrefined_periods_);
+  const __int128_t units_per_second =
+      kind == ValueKind::kCounter ? max_ticks_per_second_ : 1'000'000'000;
+  const ValueRange context = widen_range(
+      range, refined_history ? units_per_second * (kRefinementDelay / std::chrono::seconds{1}) : 0);
   for (const Extent& extent : extents_) {
-    if (extent.values.overlaps_range(range)) {
+    const bool is_needed = extent.values.overlaps_range(range);
+    const auto add_block = [&](const HistoryBlock& block) {
+      if (!is_selected(block)) {
+        return;
+      }
+      if (is_needed) {
+        restamper.add_block(block);
+      }
+      if (refined_history && is_block_in_range(block, kind, context)) {
+        refined_history->add_block(block);
+      }
+    };
+    if (extent.values.overlaps_range(context)) {
       CURLEW_RETURN_IF_ERROR(read_history_extent(extent.location, add_block));
-    } else {
-      restamper.skip_blocks();
+    }
+    if constexpr (kIsRestamper) {
+      if (!is_needed) {
+        restamper.skip_blocks();
+      }
     }
   }
-  restamper.set_first_estimates(first_estimates_);
+  if constexpr (kIsRestamper) {
+    restamper.set_first_estimates(first_estimates_);
+  }
+  restamper.set_refined_history(refined_history);
   return restamper;
 }
 

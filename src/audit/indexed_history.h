@@ -10,12 +10,13 @@
 #include "audit/contradiction_finder.h"
 #include "audit/counter_jump_index.h"
 #include "audit/restamper.h"
+#include "audit/stamp_refiner.h"
 #include "audit/value_range.h"
 #include "history/history_reader.h"
 
 namespace curlew {
 
-enum class ValueKind : std::uint8_t { kCounter, kSystemTime };
+enum class ValueKind : std::uint8_t { kCounter, kSystemTime, kServedTime };
 
 struct HistorySelection {
   std::filesystem::path state_directory;
@@ -31,6 +32,8 @@ struct HistorySelection {
   std::stop_token stop_token;
   /// More state directories of the same host, such as backups and archives.
   std::vector<std::filesystem::path> other_state_directories;
+  /// Whether intervals stay as the host served them, without refinement.
+  bool keeps_served_bounds = false;
 };
 
 /// A history that was read once, for its contradictions and for the values that each of its extents
@@ -47,6 +50,8 @@ class IndexedHistory {
   /// Each requires its ValueKind. They fail if a file that `range` needs is no longer readable.
   [[nodiscard]] Result<Restamper> load_counters(ValueRange range) const;
   [[nodiscard]] Result<SystemTimeRestamper> load_system_times(ValueRange range) const;
+  /// Also requires that HistorySelection::keeps_served_bounds is false.
+  [[nodiscard]] Result<StampRefiner> load_stamps(ValueRange range) const;
 
   [[nodiscard]] ValueKind get_value_kind() const { return selection_.value_kind; }
   [[nodiscard]] const std::vector<Extent>& get_extents() const { return extents_; }
@@ -78,6 +83,8 @@ class IndexedHistory {
   std::string machine_id_;
   std::vector<Extent> extents_;
   ContradictionFinder finder_;
+  std::shared_ptr<const PeriodSet> unrefined_periods_;
+  std::uint64_t max_ticks_per_second_ = 0;
   ClockStepIndex clock_steps_;
   CounterJumpIndex counter_jumps_;
   std::string host_name_;

@@ -130,6 +130,10 @@ Restamper::Cursor Restamper::find_segment(CounterTicks counter) const {
     cursor.end_counter =
         std::min(cursor.end_counter, has_counter ? span->end_counter : span->begin_counter);
   }
+  if (cursor.segment != nullptr && refined_history_) {
+    cursor.limits = refined_history_->find_limits(runs_[cursor.run_index].key, counter);
+    cursor.end_counter = std::min(cursor.end_counter, cursor.limits.end_counter);
+  }
   return cursor;
 }
 
@@ -137,8 +141,21 @@ Reading Restamper::convert_counter(CounterTicks counter, Cursor& cursor) const {
   if (counter < cursor.begin_counter || counter >= cursor.end_counter) {
     cursor = find_segment(counter);
   }
-  return cursor.segment != nullptr ? evaluate_recorded_segment(*cursor.segment, counter)
-                                   : Reading{.counter = counter, .status = ClockStatus::kUnknown};
+  if (cursor.segment == nullptr) {
+    return {.counter = counter, .status = ClockStatus::kUnknown};
+  }
+  Reading reading = evaluate_recorded_segment(*cursor.segment, counter);
+  if (refined_history_ && reading.has_time()) {
+    const RecordedTime refined = refined_history_->refine_time(
+        cursor.limits,
+        {TimeEvidence::kAnswer, reading.status, reading.route_compensated, reading.time_ns,
+         reading.earliest_ns, reading.latest_ns},
+        counter);
+    reading.earliest_ns = refined.earliest_ns;
+    reading.latest_ns = refined.latest_ns;
+    reading.route_compensated = refined.route_compensated;
+  }
+  return reading;
 }
 
 RecordedTime Restamper::estimate_counter(CounterTicks counter, Cursor& cursor) const {
@@ -149,10 +166,11 @@ RecordedTime Restamper::estimate_counter(CounterTicks counter, Cursor& cursor) c
     return {};
   }
   const Segment& first_estimate = runs_[cursor.run_index].first_estimate;
-  return evaluate_recorded_time(
+  const RecordedTime time = evaluate_recorded_time(
       counter < first_estimate.start_counter && !has_estimate(*cursor.segment) ? first_estimate
                                                                                : *cursor.segment,
       counter);
+  return refined_history_ ? refined_history_->refine_time(cursor.limits, time, counter) : time;
 }
 
 void Restamper::set_first_estimates(const FirstEstimates& estimates) {
@@ -213,6 +231,13 @@ void SystemTimeRestamper::add_block(const HistoryBlock& block) {
 void SystemTimeRestamper::set_first_estimates(const FirstEstimates& estimates) {
   for (Boot& boot : boots_) {
     boot.restamper.set_first_estimates(estimates);
+  }
+}
+
+void SystemTimeRestamper::set_refined_history(
+    const std::shared_ptr<const RefinedHistory>& history) {
+  for (Boot& boot : boots_) {
+    boot.restamper.set_refined_history(history);
   }
 }
 

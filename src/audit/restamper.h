@@ -2,12 +2,14 @@
 
 #include <cstdint>
 #include <deque>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
 #include <unordered_map>
 #include <vector>
 
+#include "audit/refined_history.h"
 #include "audit/value_range.h"
 #include "client/system_clock_map.h"
 #include "history/history_block.h"
@@ -63,6 +65,7 @@ class Restamper {
     CounterTicks end_counter = 0;
     /// Of the run that served `segment`.
     std::size_t run_index = 0;
+    RefinedLimits limits;
   };
 
   /// Keeps in memory only the history of the counter values from `min_counter` to `max_counter`.
@@ -90,6 +93,10 @@ class Restamper {
   [[nodiscard]] RecordedTime estimate_counter(CounterTicks counter, Cursor& cursor) const;
   /// Lets estimate_counter() date the values before a run's first estimate. Call after add_block().
   void set_first_estimates(const FirstEstimates& estimates);
+  /// Makes the conversions narrow their intervals.
+  void set_refined_history(std::shared_ptr<const RefinedHistory> history) {
+    refined_history_ = std::move(history);
+  }
 
  private:
   /// What one page file served during one run of the counter.
@@ -110,6 +117,7 @@ class Restamper {
   CounterTicks min_counter_;
   CounterTicks max_counter_;
   std::vector<Run> runs_;
+  std::shared_ptr<const RefinedHistory> refined_history_;
   bool has_skipped_blocks_ = false;
 };
 
@@ -154,6 +162,7 @@ class SystemTimeRestamper {
   [[nodiscard]] RecordedTime estimate_system_time(UnixTime time, std::uint32_t resolution_ns,
                                                   Cursor& cursor) const;
   void set_first_estimates(const FirstEstimates& estimates);
+  void set_refined_history(const std::shared_ptr<const RefinedHistory>& history);
 
   struct LoadedSample {
     std::int64_t system_time_ns = 0;

@@ -4,6 +4,8 @@
 #include <numeric>
 #include <utility>
 
+#include "audit/served_distances.h"
+
 namespace curlew {
 namespace {
 
@@ -35,6 +37,11 @@ Duration find_max_undeclared_bound(const ServedSpan& span, CounterTicks begin_co
                          reading.latest_ns - reading.time_ns + margins.upper_ns});
   }
   return Duration{bound_ns};
+}
+
+bool exceeds_throughout(const Segment& segment, Duration tolerance) {
+  const ServedDistances distances = find_served_distances(segment);
+  return std::max(distances.min_lower_ns, distances.min_upper_ns) > to_nanoseconds(tolerance);
 }
 
 /// Returns the first value in [begin, end) for which `predicate` is false, or `end`.
@@ -71,7 +78,7 @@ CounterTicks find_centered_counter(const Segment& segment, CounterTicks begin, C
 void SpanGrader::add_span(const ServedSpan& span) {
   const Segment& segment = span.segment;
   const CounterTicks slew_end = segment.start_counter + segment.slew_ticks;
-  // Most spans are within the tolerance throughout, and need no division.
+  // Most spans have one grade throughout, and need no division.
   Duration max_bound = std::max(evaluate_bound(segment, span.begin_counter),
                                 evaluate_bound(segment, span.end_counter - 1));
   if (span.begin_counter < slew_end && slew_end < span.end_counter) {
@@ -80,11 +87,17 @@ void SpanGrader::add_span(const ServedSpan& span) {
   }
   const Period period{dater_.estimate_time(span.begin_counter),
                       dater_.estimate_time(span.end_counter)};
-  if (const Grade grade = grade_bound(segment, max_bound);
-      grade < Grade::kAboveTolerance && period.begin >= requested_period_.begin &&
-      period.end <= requested_period_.end) {
-    add_entry(span, span.begin_counter, span.end_counter, {period, grade, max_bound});
-    return;
+  if (period.begin >= requested_period_.begin && period.end <= requested_period_.end) {
+    GradedPeriod entry{period, grade_bound(segment, max_bound), max_bound};
+    const bool is_always_above =
+        entry.grade == Grade::kAboveTolerance && exceeds_throughout(segment, tolerance_);
+    if (is_always_above) {
+      explainer_.explain_entry(span.begin_counter, span.end_counter, entry);
+    }
+    if (is_always_above || entry.grade < Grade::kAboveTolerance) {
+      add_entry(span, span.begin_counter, span.end_counter, entry);
+      return;
+    }
   }
   const CounterTicks slewed_end = std::min(span.end_counter, slew_end);
   const CounterTicks centered_counter =
@@ -167,6 +180,9 @@ void SpanGrader::add_convex_span(const ServedSpan& span, CounterTicks begin_coun
                                      : find_max_undeclared_bound(span, begin_counter, end_counter);
     entry.undeclared_grade =
         entry.max_undeclared_bound <= tolerance_ ? Grade::kProved : Grade::kAboveTolerance;
+  }
+  if (entry.grade == Grade::kRouteCompensated || entry.grade == Grade::kAboveTolerance) {
+    refined_grader_.add_answers(span.segment, begin_counter, end_counter, entry.period);
   }
   timeline_.add_period(entry);
 }

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "audit/refined_grader.h"
 #include "audit/span_dater.h"
 #include "audit/status_explainer.h"
 #include "audit/timeline.h"
@@ -18,10 +19,14 @@ class SpanGrader {
         explainer_(explainer),
         timeline_(timeline),
         requested_period_(requested_period),
-        tolerance_(tolerance) {}
+        tolerance_(tolerance),
+        refined_grader_(tolerance) {}
 
   /// Call with each span that the dater visits.
   void add_span(const ServedSpan& span);
+
+  /// Has the answers that add_span() did not find proved.
+  [[nodiscard]] RefinedGrader& get_refined_grader() { return refined_grader_; }
 
   /// From the earliest to the latest graded time; unset if there is none.
   [[nodiscard]] const std::optional<Period>& get_recorded_period() const {
@@ -41,6 +46,7 @@ class SpanGrader {
   Timeline& timeline_;
   Period requested_period_;
   Duration tolerance_;
+  RefinedGrader refined_grader_;
   std::optional<Period> recorded_period_;
   /// The sum of the times that the system clock has dated, until the first estimate.
   std::optional<Duration> initial_outage_duration_ = Duration::zero();

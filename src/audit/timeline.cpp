@@ -22,6 +22,7 @@ class EntryCombiner {
       return;
     }
     combined_.causes |= entry.causes;
+    combined_.is_unrefined = combined_.is_unrefined || entry.is_unrefined;
     if (entry.grade != Grade::kGap) {
       combined_.grade = std::max(combined_.grade, entry.grade);
       combined_.undeclared_grade = std::max(combined_.undeclared_grade, entry.undeclared_grade);

@@ -55,6 +55,12 @@ struct GradedPeriod {
   /// kContradicted and zero if no such bound is known.
   Grade undeclared_grade = Grade::kContradicted;
   Duration max_undeclared_bound{};
+  /// Whether later proofs leave the grade as it is. Timeline combines it like a cause.
+  bool is_unrefined = false;
+
+  [[nodiscard]] Grade get_refined_grade() const {
+    return grade <= Grade::kAboveTolerance && !is_unrefined ? Grade::kProved : grade;
+  }
 
   /// Adds a later period of the same grade.
   void append_period(const GradedPeriod& next) {
@@ -78,6 +84,7 @@ class Timeline {
     if (!entries_.empty() && entry.period.begin == entries_.back().period.end &&
         entry.grade == entries_.back().grade && entry.limits == entries_.back().limits &&
         entry.undeclared_grade == entries_.back().undeclared_grade &&
+        entry.is_unrefined == entries_.back().is_unrefined &&
         entry.is_dated_by_system_clock == entries_.back().is_dated_by_system_clock) {
       entries_.back().append_period(entry);
     } else {

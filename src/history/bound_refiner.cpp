@@ -35,6 +35,9 @@ ProvedInterval evaluate_proof(const Segment& segment, const WideExtension& exten
 
 /// Before version 5, only an answer without a carried end is a proof.
 WideExtension get_proof_extension(const Segment& segment) {
+  if (segment.curvature == 0) {
+    return {};
+  }
   WideExtension extension = WideExtension::decode_flags(segment.flags);
   if ((segment.flags & WideExtension::kFlagMask) == 0 &&
       (segment.flags & kRouteCompensatedFlag) == 0 && answers_at_start(segment)) {
@@ -144,7 +147,7 @@ void BoundRefiner::ProofHull::add_vertex(Vertex vertex, CounterTicks max_ticks) 
     vertex.curvature = curvature;
     vertices_.pop_back();
   }
-  vertices_.push_back(vertex);
+  vertices_.emplace_back() = vertex;
 }
 
 void BoundRefiner::ProofHull::remove_vertices_since(CounterTicks counter) {
@@ -183,7 +186,7 @@ std::optional<ProofChord> BoundRefiner::ProofHull::find_chord(CounterTicks count
                     .curvature = next->curvature};
 }
 
-void BoundRefiner::add_block(const HistoryBlock& block) {
+[[gnu::flatten]] void BoundRefiner::add_block(const HistoryBlock& block) {
   const auto to_ticks = [&block](Duration duration) {
     return block.counter_identity.nominal_ticks_per_second * (duration / std::chrono::seconds{1});
   };
@@ -264,11 +267,12 @@ void BoundRefiner::add_span(const ServedSpan& span, bool are_withdrawals_recorde
       end_chain(span.begin_counter, detection_ticks_);
     }
   }
-  ChainEnd chain_end = chain_end_.value_or(ChainEnd{});
-  if (!chain_end_) {
-    chain_end.expiry_ns = find_leap_second_start(first.earliest_ns);
-  }
-  if (!chain_end_ || span.begin_counter == segment.start_counter) {
+  const bool is_first = !chain_end_;
+  ChainEnd& chain_end =
+      is_first
+          ? chain_end_.emplace(ChainEnd{.expiry_ns = find_leap_second_start(first.earliest_ns)})
+          : *chain_end_;
+  if (is_first || span.begin_counter == segment.start_counter) {
     lower_hull_.add_vertex({span.begin_counter, -first.earliest_ns, chain_end.curvature},
                            horizon_ticks_);
     upper_hull_.add_vertex({span.begin_counter, first.latest_ns, chain_end.curvature},
@@ -283,7 +287,6 @@ void BoundRefiner::add_span(const ServedSpan& span, bool are_withdrawals_recorde
   chain_end.interval = last;
   chain_end.curvature = std::max(chain_end.curvature,
                                  static_cast<double>(get_wide_curvature(segment)) * kCurvatureUnit);
-  chain_end_ = chain_end;
 }
 
 void BoundRefiner::end_chain(CounterTicks counter, CounterTicks lookback_ticks) {

@@ -7,7 +7,7 @@
 
 namespace curlew {
 
-Result<HostHistory*> CaptureCatalog::add_capture(const std::string& path,
+Result<HostHistory*> CaptureCatalog::add_history(const std::string& path,
                                                  const MergeOptions& options) {
   const auto given = options.state_directories.find(path);
   const bool is_given = given != options.state_directories.end();
@@ -17,14 +17,13 @@ Result<HostHistory*> CaptureCatalog::add_capture(const std::string& path,
   const std::filesystem::path history_path = canonical(directory / kHistoryDirectoryName, error);
   if (error) {
     return make_input_error(
-        "{}: cannot find the history of the capture's host: {}: {}; put a copy of that directory "
-        "beside the capture, or give --state-dir",
+        "{}: cannot find the history of the file's host: {}: {}; put a copy of that directory "
+        "beside the file, or give --state-dir",
         path, (directory / kHistoryDirectoryName).string(), error.message());
   }
   std::shared_ptr<HostHistory>& history = histories_[history_path];
   if (!history) {
-    history =
-        std::make_shared<HostHistory>(directory.empty() ? "." : directory, options.max_slew_ppm);
+    history = std::make_shared<HostHistory>(directory.empty() ? "." : directory, options);
   }
   return history.get();
 }

@@ -25,7 +25,7 @@ struct PacketPrefix {
   std::uint32_t original_size;
 };
 
-/// The histories and the interfaces of the captures of one merge.
+/// The histories and the interfaces of the inputs of one merge.
 class CaptureCatalog {
  public:
   struct HostInterface {
@@ -35,11 +35,11 @@ class CaptureCatalog {
     bool operator==(const HostInterface&) const = default;
   };
 
-  /// Returns the history for the capture at `path`. Not thread-safe.
-  [[nodiscard]] Result<HostHistory*> add_capture(const std::string& path,
+  /// Returns the history for the input at `path`. Not thread-safe.
+  [[nodiscard]] Result<HostHistory*> add_history(const std::string& path,
                                                  const MergeOptions& options);
 
-  /// Returns how much history each host can keep in memory. Requires every add_capture().
+  /// Returns how much history each host can keep in memory. Requires every add_history().
   [[nodiscard]] Duration get_window_duration() const;
 
   /// Returns the interface's index in the output, which the rotated captures of a host share.

@@ -212,7 +212,7 @@ class CaptureStampReader final : public StampReader {
 
 OpenedReader open_capture_stamps(InputFile file, ReaderContext& context) {
   CURLEW_ASSIGN_OR_RETURN(HostHistory* const history,
-                          context.capture_catalog.add_capture(file.get_path(), context.options));
+                          context.capture_catalog.add_history(file.get_path(), context.options));
   CURLEW_ASSIGN_OR_RETURN(const auto indices,
                           context.columns.add_columns(file.get_path(), {"event_id"}));
   context.columns.add_estimate_columns();

@@ -72,14 +72,26 @@ Result<std::shared_ptr<const HostHistory::Window>> HostHistory::read_window(std:
   const std::int64_t last_ns = first_ns + duration.count() - 1;
   const auto permit = acquire_load_permit();
   if (!history_) {
-    CURLEW_ASSIGN_OR_RETURN(
-        history_, IndexedHistory::create_index(
-                      {.state_directory = state_directory_, .max_slew_ppm = max_slew_ppm_}));
+    CURLEW_ASSIGN_OR_RETURN(history_, IndexedHistory::create_index(selection_));
   }
   CURLEW_ASSIGN_OR_RETURN(SystemTimeRestamper restamper,
                           history_->load_system_times({first_ns, last_ns}));
   return std::make_shared<Window>(first_ns, last_ns, std::move(restamper),
                                   &history_->get_contradiction_finder());
+}
+
+Result<StampRefiner> HostHistory::load_stamps(ValueRange range) {
+  // About 10 minutes of history.
+  constexpr std::size_t kStampExtentSize = std::size_t{128} << 10;
+  const std::scoped_lock lock(mutex_);
+  if (!stamp_index_) {
+    HistorySelection selection = selection_;
+    selection.value_kind = ValueKind::kServedTime;
+    selection.extent_size = kStampExtentSize;
+    stamp_index_ = IndexedHistory::create_index(std::move(selection));
+  }
+  return stamp_index_->and_then(
+      [range](const IndexedHistory& index) { return index.load_stamps(range); });
 }
 
 Result<> HostHistory::add_neighbor_samples(const Window& window, bool is_later,

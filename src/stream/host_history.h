@@ -11,6 +11,7 @@
 #include "audit/indexed_history.h"
 #include "common/result.h"
 #include "stream/clock_corrections.h"
+#include "stream/merge_options.h"
 
 namespace curlew {
 
@@ -47,20 +48,25 @@ class HostHistory {
   };
 
   /// Does no I/O.
-  HostHistory(std::filesystem::path state_directory, std::optional<std::uint32_t> max_slew_ppm)
-      : state_directory_(std::move(state_directory)), max_slew_ppm_(max_slew_ppm) {}
+  HostHistory(std::filesystem::path state_directory, const MergeOptions& options)
+      : selection_{.state_directory = std::move(state_directory),
+                   .max_slew_ppm = options.max_slew_ppm,
+                   .keeps_served_bounds = options.keeps_served_bounds} {}
 
   /// Returns a window that contains `time_ns`, which is not negative. Unless it is one of the last
   /// two, this loads about `duration` of history. The first call also reads all of it.
   [[nodiscard]] Result<std::shared_ptr<const Window>> load_window(std::int64_t time_ns,
                                                                   Duration duration);
 
+  /// Loads the history of the served times in `range`. The first call also reads all of it.
+  [[nodiscard]] Result<StampRefiner> load_stamps(ValueRange range);
+
   /// As ClockCorrections::find_correction(). `window` contains `time_ns`. May read the history
   /// before and after it.
   [[nodiscard]] Result<ClockCorrection> find_correction(std::int64_t time_ns, const Window& window);
 
   [[nodiscard]] const std::filesystem::path& get_state_directory() const {
-    return state_directory_;
+    return selection_.state_directory;
   }
   /// These three require a successful load_window().
   [[nodiscard]] const std::string& get_host_name() const { return history_->get_host_name(); }
@@ -78,11 +84,11 @@ class HostHistory {
   Result<> add_neighbor_samples(const Window& window, bool is_later,
                                 std::vector<ClockCorrections::Sample>& samples);
 
-  std::filesystem::path state_directory_;
-  std::optional<std::uint32_t> max_slew_ppm_;
+  HistorySelection selection_;
   std::mutex mutex_;
   std::array<std::shared_ptr<const Window>, 2> windows_;  ///< The most recently used is first.
   std::optional<IndexedHistory> history_;
+  std::optional<Result<IndexedHistory>> stamp_index_;
   bool has_reported_defects_ = false;
   std::mutex correction_mutex_;  ///< Acquired before `mutex_`.
 };

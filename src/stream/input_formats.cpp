@@ -1,5 +1,6 @@
 #include "stream/input_formats.h"
 
+#include "history/history_file.h"
 #include "stamp_format/file_name.h"
 #include "stream/capture_reader.h"
 
@@ -45,6 +46,20 @@ OpenedReader make_defective_reader(const InputFile& file, const Error& error,
 
 namespace {
 
+/// Returns nullptr if the input at `path` is not to be refined.
+Result<HostHistory*> find_stamp_history(const std::string& path, ReaderContext& context) {
+  const MergeOptions& options = context.options;
+  const auto has_adjacent_history = [&path] {
+    const auto files =
+        list_history_files(std::filesystem::path(path).replace_filename(kHistoryDirectoryName));
+    return path != "-" && files && !files->empty();
+  };
+  return !options.keeps_served_bounds &&
+                 (options.state_directories.contains(path) || has_adjacent_history())
+             ? context.capture_catalog.add_history(path, options)
+             : nullptr;
+}
+
 OpenedReader open_detected_format(InputFile file, ReaderContext& context) {
   const Result<std::string> peeked = file.peek_bytes(CaptureReader::kSignatureSize);
   if (!peeked) {
@@ -70,14 +85,18 @@ OpenedReader open_detected_format(InputFile file, ReaderContext& context) {
         "{}: byte 0: expected a stamp file, a capture or CSV; npy is only an output format",
         file.get_path());
   }
+  CURLEW_ASSIGN_OR_RETURN(HostHistory* const history, find_stamp_history(file.get_path(), context));
   constexpr stamp_format::FileHeader kHeader;
-  if (first_byte != kHeader.magic[0]) {
-    return open_csv_stamps(std::move(file), context);
-  }
   const std::string expected_prefix(reinterpret_cast<const char*>(&kHeader),
                                     offsetof(stamp_format::FileHeader, checksum));
-  return expected_prefix.starts_with(prefix) ? open_block_stamps(std::move(file), context)
-                                             : open_record_stamps(std::move(file), context);
+  const auto open_stamp_file =
+      expected_prefix.starts_with(prefix) ? open_block_stamps : open_record_stamps;
+  OpenedReader reader = (first_byte == kHeader.magic[0] ? open_stamp_file : open_csv_stamps)(
+      std::move(file), context);
+  if (reader && history != nullptr) {
+    (*reader)->set_history(*history);
+  }
+  return reader;
 }
 
 }  // namespace

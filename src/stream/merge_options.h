@@ -35,10 +35,12 @@ struct MergeOptions {
   bool carries_only_event_ids = false;
   /// Every input must be a capture, and its events have the packets as text.
   bool carries_packets = false;
-  /// By the path of a capture. The default is the capture's directory.
+  /// By the path of an input. The default is the input's directory.
   std::map<std::string, std::filesystem::path> state_directories;
   /// Overrides the limit on slews of the system clock that the histories record.
   std::optional<std::uint32_t> max_slew_ppm;
+  /// No history narrows an interval.
+  bool keeps_served_bounds = false;
   /// Reading continues past damage, and the events after it are uncertain.
   bool salvages = false;
 };

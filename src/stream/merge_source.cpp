@@ -111,7 +111,7 @@ Result<> MergeSource::read_events(EventBatch& batch, std::size_t byte_count) {
   }
   if (!has_reader_ended_) {
     CURLEW_RETURN_IF_ERROR(
-        check_end(reader_->read_events(batch, batch.get_byte_count() + byte_count)));
+        check_end(reader_->read_refined_events(batch, batch.get_byte_count() + byte_count)));
   }
   if (options_.slice.first_ns != TimeSlice::kMinNs) {
     find_slice_predecessor(std::span(batch.events).subspan(previous_count));

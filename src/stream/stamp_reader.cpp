@@ -14,6 +14,25 @@ void StampReader::append_unsynchronized(EventBatch& batch, const Stamp& estimate
   event.estimate_kind = kind;
 }
 
+Result<bool> StampReader::read_refined_events(EventBatch& batch, std::size_t byte_count) {
+  const std::size_t previous_count = batch.events.size();
+  const std::pair previous_distances{summary_.max_earliest_distance_ns,
+                                     summary_.max_latest_distance_ns};
+  Result<bool> has_more = read_events(batch, byte_count);
+  if (refiner_) {
+    const auto events = std::span(batch.events).subspan(previous_count);
+    refiner_->refine_events(events);
+    std::tie(summary_.max_earliest_distance_ns, summary_.max_latest_distance_ns) =
+        previous_distances;
+    for (const StampedEvent& event : events) {
+      if (event.is_synchronized) {
+        count_distances(event.stamp);
+      }
+    }
+  }
+  return has_more;
+}
+
 Result<> StampReader::salvage_after(const Error& defect) {
   if (!options_.salvages || defect.kind != ErrorKind::kBadInput) {
     return tl::unexpected(defect);
@@ -33,6 +52,9 @@ void StampReader::warn_of_unread_truncation() {
 }
 
 void StampReader::record_end(const std::string& defect) {
+  if (refiner_) {
+    refiner_->add_warnings(summary_);
+  }
   // A defect of the compression also ends the decoded bytes early, or damages salvaged ones.
   const bool is_compression_cause =
       !file_.get_defect().empty() &&

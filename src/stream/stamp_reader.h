@@ -8,6 +8,7 @@
 #include "common/result.h"
 #include "stamp_format/records.h"
 #include "stream/event_batch.h"
+#include "stream/event_refiner.h"
 #include "stream/input_file.h"
 #include "stream/merge_options.h"
 #include "stream/merge_summary.h"
@@ -85,6 +86,11 @@ class StampReader {
   /// first. On an error, `batch` has the events before the defect.
   [[nodiscard]] virtual Result<bool> read_events(EventBatch& batch, std::size_t byte_count) = 0;
 
+  /// Makes read_refined_events() narrow the intervals. Keeps the reference.
+  void set_history(HostHistory& history) { refiner_ = std::make_unique<EventRefiner>(history); }
+  /// As read_events(), with the intervals that the history proves, if there is one.
+  [[nodiscard]] Result<bool> read_refined_events(EventBatch& batch, std::size_t byte_count);
+
   /// Returns the carried column that holds StampedEvent::payload, if that is an event identifier.
   [[nodiscard]] virtual std::optional<std::size_t> get_event_id_column() const { return {}; }
 
@@ -133,10 +139,7 @@ class StampReader {
       return false;
     }
     count_event(stamp.time_ns);
-    summary_.max_earliest_distance_ns = std::max(summary_.max_earliest_distance_ns,
-                                                 get_distance_ns(stamp.earliest_ns, stamp.time_ns));
-    summary_.max_latest_distance_ns =
-        std::max(summary_.max_latest_distance_ns, get_distance_ns(stamp.time_ns, stamp.latest_ns));
+    count_distances(stamp);
     StampedEvent& event = batch.events.emplace_back();
     event.stamp = stamp;
     event.payload = payload;
@@ -161,6 +164,13 @@ class StampReader {
   [[nodiscard]] static std::string describe_rejection(Stamp stamp);
 
  private:
+  void count_distances(const Stamp& stamp) {
+    summary_.max_earliest_distance_ns = std::max(summary_.max_earliest_distance_ns,
+                                                 get_distance_ns(stamp.earliest_ns, stamp.time_ns));
+    summary_.max_latest_distance_ns =
+        std::max(summary_.max_latest_distance_ns, get_distance_ns(stamp.time_ns, stamp.latest_ns));
+  }
+
   void count_event(std::int64_t time_ns) {
     ++summary_.event_count;
     last_time_ns_ = time_ns;
@@ -177,6 +187,7 @@ class StampReader {
   std::int64_t max_time_ns_ = TimeSlice::kMinNs;
   SourceSummary summary_;
   InputFile file_;
+  std::unique_ptr<EventRefiner> refiner_;
   const MergeOptions& options_;
   std::int64_t initial_time_ns_ = TimeSlice::kMinNs;
 };

@@ -20,6 +20,7 @@ struct AuditOptions {
   std::optional<std::string> machine_id;
   bool use_html = false;
   bool fails_on_violation = false;
+  std::string judged_bounds = "served";
   bool allows_untraceable_time = false;
   bool allows_route_compensation = false;
   bool joins_machines = false;
@@ -58,7 +59,9 @@ Result<bool> print_audit(const AuditOptions& options, const AuditSettings& setti
   const auto print_report = [&](const auto& report) {
     use_json ? write_audit_json(report, print_text) : write_audit_text(report, print_text);
   };
-  const auto is_passed = [&options](const GradeDurations& durations, bool is_traceable) {
+  const auto is_passed = [&options](const GradeDurations& served, bool is_traceable) {
+    const GradeDurations durations =
+        options.judged_bounds == "refined" ? served.get_refined_durations() : served;
     return durations.is_compliant() && (is_traceable || options.allows_untraceable_time) &&
            (durations.get_duration(Grade::kRouteCompensated).count() == 0 ||
             options.allows_route_compensation);
@@ -133,6 +136,11 @@ void add_audit_command(Command& program, const GlobalOptions& global) {
   command.add_flag(
       "--fail-on-violation", options.fails_on_violation,
       "Exit with code 3 unless every host was always proved within the tolerance of UTC");
+  command
+      .add_option(
+          "--judge", options.judged_bounds,
+          "With --fail-on-violation, judge the bounds as served, or as refined by later proofs")
+      .set_choices({"served", "refined"});
   command.add_flag("--allow-untraceable", options.allows_untraceable_time,
                    "With --fail-on-violation, accept servers that have only a local clock");
   command.add_flag("--allow-route-compensated", options.allows_route_compensation,

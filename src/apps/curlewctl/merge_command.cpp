@@ -245,14 +245,17 @@ void add_merge_command(Command& program, const GlobalOptions& global) {
                      "How far a time may be below an earlier one of its file (default: automatic)");
   command
       .add_option("--state-dir", arguments.state_directories,
-                  "State directory of a capture's host; once, or once for each FILE (default: the "
-                  "capture's directory)")
+                  "State directory with the history of a file's host; once, or once for each FILE "
+                  "(default: the file's directory)")
       .set_value_name("DIR")
       .take_one_value();
   command
       .add_option("--max-slew-ppm", arguments.options.max_slew_ppm,
                   "Limit on slews of the hosts' system clocks (default: the recorded max_slew_ppm)")
       .set_value_name("PPM");
+  command.add_flag(
+      "--as-served", arguments.options.keeps_served_bounds,
+      "Keep the intervals as the hosts served them, without narrowing them by later proofs");
   command.set_action([&] { return run_merge(arguments, global.use_json); });
 }
 

@@ -236,6 +236,9 @@ void add_restamp_command(Command& program) {
       .add_option("--boot-id", options.history.boot_id,
                   "Boot of the input; required for counter values if the history has several")
       .set_value_name("ID");
+  command.add_flag(
+      "--as-served", options.history.keeps_served_bounds,
+      "Give the intervals as the host served them, without narrowing them by later proofs");
   command.set_action([&options] { return run_restamp(options); });
 }
 

@@ -1,0 +1,62 @@
+#include "stream/event_refiner.h"
+
+#include <fmt/format.h>
+
+#include "client/segment_builder.h"
+
+namespace curlew {
+namespace {
+
+/// Takes about 60 KB. Windows start at its multiples, so that no result depends on the slice.
+constexpr std::int64_t kStampWindowNs = Duration{std::chrono::minutes{5}}.count();
+
+}  // namespace
+
+void EventRefiner::refine_events(std::span<StampedEvent> events) {
+  for (StampedEvent& event : events) {
+    if (!event.is_synchronized && event.estimate_kind != EstimateKind::kProved) {
+      continue;
+    }
+    StampRefiner* const refiner = load_window(event.stamp.time_ns);
+    const std::optional<Stamp> refined =
+        refiner != nullptr ? refiner->refine_stamp(event.stamp) : std::nullopt;
+    event.stamp = refined.value_or(event.stamp);
+    ++stamp_count_;
+    unknown_count_ += refined ? 0 : 1;
+  }
+}
+
+StampRefiner* EventRefiner::load_window(std::int64_t time_ns) {
+  if (error_ || time_ns < 0 || time_ns >= kMaxTimeNs) {
+    return nullptr;
+  }
+  const std::int64_t first_ns = time_ns - time_ns % kStampWindowNs;
+  if (windows_[0] && windows_[0]->first_ns == first_ns) [[likely]] {
+    return &windows_[0]->refiner;
+  }
+  std::swap(windows_[0], windows_[1]);
+  if (!windows_[0] || windows_[0]->first_ns != first_ns) {
+    Result<StampRefiner> refiner = history_.load_stamps({first_ns, first_ns + kStampWindowNs - 1});
+    if (!refiner) {
+      error_ = refiner.error();
+      return nullptr;
+    }
+    windows_[0] = {first_ns, std::move(*refiner)};
+  }
+  return &windows_[0]->refiner;
+}
+
+void EventRefiner::add_warnings(SourceSummary& summary) {
+  windows_ = {};
+  if (unknown_count_ > 0) {
+    summary.warnings.push_back(fmt::format(
+        "{}: {} of {} stamps keep their served intervals: {}", summary.name, unknown_count_,
+        stamp_count_,
+        error_ ? error_->message
+               : fmt::format("the history in {} has no such answers: it was copied too early or is "
+                             "another host's, or the stamps are converted system times",
+                             history_.get_state_directory().string())));
+  }
+}
+
+}  // namespace curlew

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <span>
+
+#include "audit/stamp_refiner.h"
+#include "stream/event_batch.h"
+#include "stream/host_history.h"
+#include "stream/merge_summary.h"
+
+namespace curlew {
+
+/// Narrows the intervals of one input's stamps with the history of their host. An event that the
+/// history lacks keeps its interval.
+class EventRefiner {
+ public:
+  /// Keeps the reference. Does no I/O.
+  explicit EventRefiner(HostHistory& history) : history_(history) {}
+
+  void refine_events(std::span<StampedEvent> events);
+
+  /// Call after the last event.
+  void add_warnings(SourceSummary& summary);
+
+ private:
+  struct Window {
+    std::int64_t first_ns = 0;
+    StampRefiner refiner;
+  };
+
+  /// Returns nullptr if the history is unreadable.
+  [[nodiscard]] StampRefiner* load_window(std::int64_t time_ns);
+
+  HostHistory& history_;
+  std::array<std::optional<Window>, 2> windows_;  ///< The most recently used is first.
+  std::optional<Error> error_;
+  std::uint64_t stamp_count_ = 0;
+  std::uint64_t unknown_count_ = 0;
+};
+
+}  // namespace curlew
