@@ -35,6 +35,8 @@ class RecordedHistoryTest : public HostFixture {
     recorder_->record_undeclared_bound(bound, read_counter());
   }
 
+  void handle_withdrawal() override { recorder_->record_withdrawal(read_counter()); }
+
   void handle_alarm(const Alarm& alarm) override { recorder_->record_alarm(alarm, read_counter()); }
 
   void handle_probe(const Reading& reading) override {

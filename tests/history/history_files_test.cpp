@@ -76,13 +76,15 @@ TEST_F(HistoryFilesTest, ReadsBlocksOfEveryVersionFromOneFile) {
   version_4_block.servers[1].min_round_trip = 160us;
   version_4_block.stalled_commits = {{3'000'000'000, 4'000'000'000}};
   version_4_block.is_continued = true;
-  HistoryBlock block = version_4_block;
-  block.spans[0].undeclared_margins = {70'000, 80'000};
-  block.servers[1].declarations.healthy_state = {20us, 1, 16s, 0x4750'5300};
-  block.is_freeze_detectable = false;
+  HistoryBlock version_5_block = version_4_block;
+  version_5_block.spans[0].undeclared_margins = {70'000, 80'000};
+  version_5_block.servers[1].declarations.healthy_state = {20us, 1, 16s, 0x4750'5300};
+  version_5_block.is_freeze_detectable = false;
+  HistoryBlock block = version_5_block;
+  block.withdrawals = {6'000'000'000, 7'000'000'000};
   Bytes bytes;
   append_history_block(block, bytes);
-  for (const char* version : {"v5", "v4", "v3", "v2", "v1"}) {
+  for (const char* version : {"v6", "v5", "v4", "v3", "v2", "v1"}) {
     const auto fixture = MappedFile::map_for_reading(
         std::filesystem::path(CURLEW_SOURCE_DIRECTORY "/tests/audit/fixtures") / version /
         "history/0000000001.history");
@@ -93,8 +95,9 @@ TEST_F(HistoryFilesTest, ReadsBlocksOfEveryVersionFromOneFile) {
   std::vector<HistoryBlock> blocks;
   const auto add_block = [&blocks](const HistoryBlock& decoded) { blocks.push_back(decoded); };
   EXPECT_THAT(decode_history_blocks(bytes, add_block), testing::IsEmpty());
-  EXPECT_THAT(blocks, ElementsAre(block, block, block, version_4_block, block, version_3_block,
-                                  block, version_2_block, block, make_block(1), block));
+  EXPECT_THAT(blocks,
+              ElementsAre(block, block, block, version_5_block, block, version_4_block, block,
+                          version_3_block, block, version_2_block, block, make_block(1), block));
 }
 
 TEST_F(HistoryFilesTest, TruncationOrCorruptionAtAnyByteCostsThatBlockOnly) {

@@ -29,7 +29,7 @@ def test_restamp_repeats_the_answers_served_before_during_and_after_a_crash(tmp_
 
     text = "counter\n" + "".join(f"{answer['counter']}\n" for answer in answers)
     result = run_program(
-        "curlewctl", "restamp", "--state-dir", host.state_directory, "-", input=text
+        "curlewctl", "restamp", "--as-served", "--state-dir", host.state_directory, "-", input=text
     )
     assert result.returncode == 0, result.stderr
     assert any(answer["time_ns"] for answer in answers)
