@@ -218,7 +218,11 @@ Result<AnyRestamper> IndexedHistory::load_range(ValueRange range, AnyRestamper r
       }
     };
     if (extent.values.overlaps_range(context)) {
-      CURLEW_RETURN_IF_ERROR(read_history_extent(extent.location, add_block));
+      // An expired file that only the refinement needs leaves a gap, which it does not span.
+      if (const Result<> result = read_history_extent(extent.location, add_block);
+          !result && is_needed) {
+        return tl::unexpected(result.error());
+      }
     }
     if constexpr (kIsRestamper) {
       if (!is_needed) {

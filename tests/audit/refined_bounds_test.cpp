@@ -146,8 +146,9 @@ TEST_F(RefinedBoundsTest, AuditRefinesNothingNearAContradictedTime) {
   expected_error.reset();
   run_for(3min);
   const UnixTime end = true_time;
+  const Duration tolerance{answers.back().reading.get_bound_ns()};
   const auto get_gain = [&] {
-    const GradeDurations served = audit_history({end - 1min, end, 35us}).host.durations;
+    const GradeDurations served = audit_history({end - 1min, end, tolerance}).host.durations;
     return served.get_refined_durations().get_within_tolerance() - served.get_within_tolerance();
   };
   run_for(2min);
