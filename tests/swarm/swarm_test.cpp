@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <algorithm>
+#include <set>
 
 #include "bench/swarm/recovery_check.h"
 #include "bench/swarm/scenario_shrinker.h"

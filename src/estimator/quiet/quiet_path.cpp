@@ -129,7 +129,7 @@ void QuietPath::add_block(Block block, double slope_ppm, const SlopeLimits& slop
   std::uint8_t quiet_mask = 0;
   for (const std::size_t direction : kDirections) {
     if (is_slope_known(slopes) && is_quiet(direction, slope_ppm, margin_us)) {
-      quiet_mask |= 1U << direction;
+      quiet_mask |= static_cast<std::uint8_t>(1U << direction);
     }
   }
   for (Block& covered : std::span(blocks_).subspan(1)) {
