@@ -31,14 +31,13 @@ RecordedTime to_recorded_time(const Probe& probe) {
 }  // namespace
 
 void RefinementScorer::record_probe(const Probe& probe, CounterTicks counter, Tally& tally) {
-  TallyData& data = tally.get_data();
-  if (!data.layout.grid.is_scored(probe.scenario_time)) {
+  if (!handle_result_ && !tally.get_data().layout.grid.is_scored(probe.scenario_time)) {
     return;
   }
   const RecordedTime served = to_recorded_time(probe);
   if (!served.has_interval()) {
-    data.host_refinements.get_cell(host_index_).probe_count.add_value(1);
-    return;
+    // A read without a page has no counter value.
+    counter = probes_.empty() ? 0 : probes_.back().counter;
   }
   // After a backward jump, later blocks describe other instants with the same counter values.
   if (!probes_.empty() && counter < probes_.back().counter) {
@@ -71,9 +70,15 @@ void RefinementScorer::score_probes_before(CounterTicks end_counter, Tally& tall
     if (!limits.contains(probe.counter)) {
       limits = refiner_.find_limits(probe.counter);
     }
+    const std::optional<RecordedTime> proved = limits.find_proved_time(probe.served, probe.counter);
+    if (handle_result_) {
+      handle_result_(proved);
+    }
+    if (!data.layout.grid.is_scored(probe.scenario_time)) {
+      continue;
+    }
     accumulators::RefinementCell& cell = data.host_refinements.get_cell(host_index_);
     cell.probe_count.add_value(1);
-    const std::optional<RecordedTime> proved = limits.find_proved_time(probe.served, probe.counter);
     if (!proved) {
       continue;
     }

@@ -2,6 +2,9 @@
 
 #include <cstdint>
 #include <deque>
+#include <functional>
+#include <optional>
+#include <utility>
 
 #include "bench/score/observations.h"
 #include "bench/score/tally.h"
@@ -13,9 +16,13 @@ namespace curlew {
 /// probe waits until the history after it is known.
 class RefinementScorer {
  public:
-  explicit RefinementScorer(std::uint32_t host_index) : host_index_(host_index) {}
+  /// Gets the refined, proved time of each recorded probe, in order and with those of the warmup.
+  using ResultHandler = std::function<void(const std::optional<RecordedTime>& proved)>;
 
-  /// Records a scheduled probe that read `counter`. Ignores the warmup. Probes come in time order.
+  explicit RefinementScorer(std::uint32_t host_index, ResultHandler handle_result = {})
+      : host_index_(host_index), handle_result_(std::move(handle_result)) {}
+
+  /// Records a scheduled probe that read `counter`. Probes come in time order.
   void record_probe(const Probe& probe, CounterTicks counter, Tally& tally);
 
   /// Blocks come in the order of the history, each after the probes that it covers.
@@ -35,6 +42,7 @@ class RefinementScorer {
   void score_probes_before(CounterTicks end_counter, Tally& tally);
 
   std::uint32_t host_index_;
+  ResultHandler handle_result_;
   std::deque<PendingProbe> probes_;
   CounterRunKey run_key_;
   BoundRefiner refiner_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <functional>
 
 #include "bench/simulate/scenario_description.h"
 #include "client/page_reader.h"
@@ -86,7 +87,11 @@ SimulatedHost::SimulatedHost(const sim::Scenario& scenario, const RunDescription
     observer_ = options.observers.at(host_index);
   }
   if (run.estimator == kProductionEstimatorName && !scenario.is_relay_fleet()) {
-    refinement_scorer_.emplace(static_cast<std::uint32_t>(host_index));
+    RefinementScorer::ResultHandler handle_result;
+    if (observer_ != nullptr) {
+      handle_result = std::bind_front(&SimulationObserver::handle_refinement, observer_);
+    }
+    refinement_scorer_.emplace(static_cast<std::uint32_t>(host_index), std::move(handle_result));
   }
   advance_clock(now_);
   start_daemon();
@@ -346,7 +351,8 @@ void SimulatedHost::complete_save() {
 
 /// Records and flushes as curlewd does, so a power loss takes the blocks that it would take there.
 void SimulatedHost::update_history(bool is_last) {
-  if (!daemon_ || !refinement_scorer_ || now_ < scenario_.warmup - kRefinementHorizon) {
+  if (!daemon_ || !refinement_scorer_ ||
+      (observer_ == nullptr && now_ < scenario_.warmup - kRefinementHorizon)) {
     return;
   }
   std::optional<HistoryRecorder>& recorder = daemon_->recorder;
@@ -380,14 +386,16 @@ void SimulatedHost::take_probe(bool is_scored) {
     probe.estimate = observe_estimate(find_recorded_time(page_, now_counter_));
   }
   scorer_.record_probe(probe, *tally_);
+  if (observer_ != nullptr) {
+    observer_->handle_probe(probe, reading);
+  }
   if (refinement_scorer_) {
     refinement_scorer_->record_probe(probe, now_counter_, *tally_);
+  } else if (observer_ != nullptr) {
+    observer_->handle_refinement(std::nullopt);
   }
   if (condition_.is_daemon_running()) {
     update_history(false);
-  }
-  if (observer_ != nullptr) {
-    observer_->handle_probe(probe, reading);
   }
 }
 

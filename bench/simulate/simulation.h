@@ -11,6 +11,7 @@
 #include "bench/score/score.h"
 #include "bench/sim/scenario.h"
 #include "bench/sim/simulated_disk.h"
+#include "client/recorded_time.h"
 #include "curlew/clock_page.h"
 #include "curlew/reading.h"
 #include "host/host_observer.h"
@@ -26,6 +27,8 @@ class SimulationObserver : public HostObserver {
  public:
   /// Reports each scored probe.
   virtual void handle_probe(const Probe& /*probe*/, const Reading& /*reading*/) {}
+  /// Reports the refined, proved time of each of those probes, in order and up to minutes later.
+  virtual void handle_refinement(const std::optional<RecordedTime>& /*proved*/) {}
   /// Reports each publication, and each fault of the machine.
   virtual void handle_page(sim::ScenarioTime /*time*/, const ClockPage& /*page*/,
                            bool /*is_machine_running*/) {}

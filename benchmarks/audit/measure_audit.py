@@ -14,9 +14,10 @@ EPOCH_NS = 1_800_000_000 * 10**9
 SAWTOOTH_TOLERANCE = "--tolerance=201us"
 
 
-def generate_history(directory: Path, hour_count: int) -> None:
+def generate_history(directory: Path, hour_count: int, *options: str) -> None:
     directory.mkdir()
-    measure_command(build_command("history_generator", directory, "--duration", f"{hour_count}h"))
+    duration = f"--duration={hour_count}h"
+    measure_command(build_command("history_generator", directory, duration, *options))
 
 
 def write_capture(path: Path, times_ns: range) -> None:
@@ -46,6 +47,14 @@ def measure_host(directory: Path, hour_count: int, row_count: int) -> None:
         )
 
 
+def measure_refinement(directory: Path) -> None:
+    """The refined bounds matter least at the ends of these tolerances, and most between them."""
+    generate_history(directory, 1440, "--noisy")
+    for tolerance in ("1ms", "50us", "35us", "5us"):
+        name = f"audit, 1440 h, busy network, {tolerance}"
+        print_cost(name, directory, "curlewctl", "audit", ".", f"--tolerance={tolerance}")
+
+
 def measure_fleet(directory: Path) -> None:
     """The hosts share one history, so it is read from the page cache and takes one host's space."""
     generate_history(directory, 24)
@@ -71,6 +80,7 @@ def main() -> None:
         directory = Path(directory_name)
         measure_host(directory / "hour", 1, 1000)
         measure_host(directory / "months", 1440, 10_000_000)
+        measure_refinement(directory / "noisy")
         measure_fleet(directory / "fleet")
 
 

@@ -4,14 +4,17 @@
 #include <cmath>
 
 #include "estimator/bound/fault_model.h"
+#include "host/identity/server_identity.h"
 
 namespace curlew {
 namespace {
 
+/// A device path names another clock on each host.
 std::size_t count_shared_servers(const std::set<std::string>& addresses,
                                  const PolledServers& servers) {
-  return std::ranges::count_if(
-      addresses, [&](const std::string& address) { return servers.addresses.contains(address); });
+  return std::ranges::count_if(addresses, [&](const std::string& address) {
+    return !is_device_address(address) && servers.addresses.contains(address);
+  });
 }
 
 /// Returns whether a host had fresh answers without a step from before `step` until after it.
@@ -58,6 +61,9 @@ FleetEvidence::FleetEvidence(std::span<const HostEvidence> hosts) {
     }
     for (const DeclarationDisproof& disproof : host.disproofs) {
       for (const std::string& address : disproof.addresses) {
+        if (is_device_address(address)) {
+          continue;
+        }
         UnixTime& time = disproof_times_[{address, disproof.declared_round_trip}];
         time = std::max(time, disproof.time);
       }

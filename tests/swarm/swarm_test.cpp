@@ -90,6 +90,8 @@ TEST(SwarmTest, OneWrongAnswerIsAViolation) {
   EXPECT_THAT(list_violations(score), testing::ElementsAre("coverage", "rate"));
   score.worst_host_wide_coverage = 0.999'999;
   EXPECT_THAT(list_violations(score), testing::Contains("wide_coverage"));
+  score.worst_host_refined_coverage = 0.999'999;
+  EXPECT_THAT(list_violations(score), testing::Contains("refined_coverage"));
 }
 
 TEST(SwarmTest, FailsIfScenarioCannotBeWritten) {

@@ -81,3 +81,13 @@ def test_disproof_applies_to_the_same_declaration_on_other_hosts(tmp_path: Path)
         make_blocks(0, 50, liar_count=0, address="192.0.2.2:123"),
         make_blocks(0, 50, liar_count=1),
     ) == [True, True, False, False, False]
+
+
+def test_hosts_share_no_evidence_through_a_device_path(tmp_path: Path) -> None:
+    device: dict[str, Any] = {"address": "/dev/ptp0"}
+    disproof = make_blocks(0, 100, liar_count=0, **device) + make_blocks(
+        100, 200, liar_count=0, is_disproved=True, **device
+    )
+    stopped = make_blocks(0, 50, liar_count=0, **device)
+    contradicted = find_contradicted(tmp_path, make_step(STEP_NS, 0, **device), disproof, stopped)
+    assert contradicted == [True, True, False]

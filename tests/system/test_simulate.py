@@ -77,6 +77,8 @@ def test_trace_has_the_estimate_of_each_unanswered_probe(tmp_path: Path) -> None
             assert abs(float(row["estimate_error_us"])) <= 50
         else:
             assert row["estimate_error_us"] == row["wide_latest_error_us"] == ""
+            assert float(row["earliest_error_us"]) <= float(row["refined_earliest_error_us"]) <= 0
+            assert 0 <= float(row["refined_latest_error_us"]) <= float(row["latest_error_us"])
 
 
 def test_trace_follows_relay_of_shortened_scenario(tmp_path: Path) -> None:

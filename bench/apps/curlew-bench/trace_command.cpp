@@ -1,5 +1,6 @@
 #include <algorithm>
 #include <cstdio>
+#include <deque>
 #include <memory>
 
 #include "bench/apps/curlew-bench/commands.h"
@@ -25,7 +26,7 @@ struct TraceOptions {
   bool runs_fleet = false;
 };
 
-/// Returns the last three columns of an unanswered probe.
+/// Returns the three columns of the estimate of an unanswered probe.
 std::string format_estimate(const Probe& probe) {
   if (!probe.estimate) {
     return ",,";
@@ -46,26 +47,47 @@ class ProbePrinter : public SimulationObserver {
     fmt::print(
         "scenario_time_s,counter,true_time_ns,true_rate_ppb,liar_count,status,error_us,"
         "earliest_error_us,latest_error_us,bound_us,rate_error_ppb,rate_bound_ppb,"
-        "route_compensated,estimate_error_us,wide_earliest_error_us,wide_latest_error_us\n");
+        "route_compensated,estimate_error_us,wide_earliest_error_us,wide_latest_error_us,"
+        "refined_earliest_error_us,refined_latest_error_us,refined_bound_us\n");
   }
 
   void handle_probe(const Probe& probe, const Reading& reading) override {
-    fmt::print("{:.6f},{},{},{:.3f},{},{},", to_seconds(probe.scenario_time), reading.counter,
-               probe.true_time.time_since_epoch().count(), probe.true_rate.ppb, probe.liar_count,
-               get_status_name(reading.status));
+    std::string& row = rows_.emplace_back("", probe.true_time).first;
+    row = fmt::format("{:.6f},{},{},{:.3f},{},{},", to_seconds(probe.scenario_time),
+                      reading.counter, probe.true_time.time_since_epoch().count(),
+                      probe.true_rate.ppb, probe.liar_count, get_status_name(reading.status));
     if (!probe.answer) {
-      fmt::print(",,,,,,,{}\n", format_estimate(probe));
+      row += fmt::format(",,,,,,,{}", format_estimate(probe));
       return;
     }
     const ProbeAnswer& answer = *probe.answer;
-    fmt::print(
-        "{:.3f},{:.3f},{:.3f},{:.3f},{:.3f},{:.3f},{:d},,,\n",
+    row += fmt::format(
+        "{:.3f},{:.3f},{:.3f},{:.3f},{:.3f},{:.3f},{:d},,,",
         to_microseconds(answer.time - probe.true_time),
         to_microseconds(answer.earliest - probe.true_time),
         to_microseconds(answer.latest - probe.true_time),
         to_microseconds(std::max(answer.latest - answer.time, answer.time - answer.earliest)),
         answer.rate.ppb - probe.true_rate.ppb, reading.rate_bound_ppb, reading.route_compensated);
   }
+
+  void handle_refinement(const std::optional<RecordedTime>& proved) override {
+    const auto& [row, true_time] = rows_.front();
+    if (proved) {
+      const Duration bound{
+          std::max(proved->latest_ns - proved->time_ns, proved->time_ns - proved->earliest_ns)};
+      fmt::print("{},{:.3f},{:.3f},{:.3f}\n", row,
+                 to_microseconds(UnixTime{Duration{proved->earliest_ns}} - true_time),
+                 to_microseconds(UnixTime{Duration{proved->latest_ns}} - true_time),
+                 to_microseconds(bound));
+    } else {
+      fmt::print("{},,,\n", row);
+    }
+    rows_.pop_front();
+  }
+
+ private:
+  /// The probes that wait for their refinement, with their true times.
+  std::deque<std::pair<std::string, UnixTime>> rows_;
 };
 
 /// Prints each exchange, and a query for each probe, as input for `curlewctl replay`.
