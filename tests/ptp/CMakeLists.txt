@@ -1,0 +1,1 @@
+curlew_add_test(ptp_test curlew_ptp_mock host_test_world)

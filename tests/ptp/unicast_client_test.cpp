@@ -1,0 +1,209 @@
+// Single messages, in orders that a mock server does not produce.
+
+#include "ptp/unicast_client.h"
+
+#include <gtest/gtest.h>
+
+#include "bench/ptp_mock/mock_ptp.h"
+#include "ptp/port_conflict.h"
+#include "ptp/time_scale.h"
+
+namespace curlew {
+namespace {
+
+using namespace std::chrono_literals;
+using enum PtpMessageType;
+
+class UnicastClientTest : public testing::Test {
+ public:
+  static constexpr Duration kTai = 1'800'000'037s;
+
+  UnicastClientTest() {
+    for (const Bytes& request : client.start_poll(counter, get_now(), nonce_source).messages) {
+      identity = decode_ptp_message(request).value().source;
+      const Bytes grant = server.handle_message(request, {}).at(0);
+      std::ignore = client.process_packet(grant, counter, {}, get_now());
+    }
+    std::ignore = receive_announce(100, 6);
+    start_request();
+  }
+
+  [[nodiscard]] CounterTime get_now() const { return CounterTime{Duration(counter)}; }
+
+  void start_request() {
+    request_counter = counter += 1000;
+    sequence_id = static_cast<std::uint16_t>(
+        client.start_poll(counter, get_now(), nonce_source).request_index.value());
+  }
+
+  PtpActions receive_message(PtpMessage message, std::optional<std::uint64_t> counter_send = {}) {
+    counter += 1000;
+    if (message.source == PortIdentity{}) {
+      message.source = {server.state.clock_identity, 1};
+    }
+    return client.process_packet(encode_ptp_message(message), counter, counter_send, get_now());
+  }
+
+  PtpActions receive_announce(std::uint16_t id, std::uint8_t clock_class) {
+    server.state.clock_class = clock_class;
+    return receive_message(
+        {.type = kAnnounce, .sequence_id = id, .grandmaster = server.state.get_grandmaster()});
+  }
+
+  PtpActions receive_response(Duration timestamp = kTai,
+                              std::optional<std::uint64_t> counter_send = {}) {
+    return receive_message({.type = kDelayResponse,
+                            .sequence_id = sequence_id,
+                            .timestamp = timestamp,
+                            .target = identity},
+                           counter_send);
+  }
+
+  PtpActions receive_sync(std::uint16_t id) {
+    return receive_message({.type = kSync, .sequence_id = id, .timestamp = kTai + 1us});
+  }
+
+  UnicastClient client{{}};
+  MockPtpServer server;
+  SeededNonceSource nonce_source{1};
+  PortIdentity identity;
+  std::uint64_t counter = 1'000'000;
+  std::uint64_t request_counter = 0;
+  std::uint16_t sequence_id = 0;
+};
+
+TEST_F(UnicastClientTest, FollowUpMayPrecedeItsSyncAndBothTheDelayResponse) {
+  EXPECT_FALSE(
+      receive_message({.type = kFollowUp, .sequence_id = 7, .timestamp = kTai + 2us}).measurement);
+  // The origin timestamp of a two-step Sync is only an estimate.
+  EXPECT_FALSE(
+      receive_message({.is_two_step = true, .sequence_id = 7, .timestamp = kTai + 1s}).measurement);
+  const std::uint64_t sync_counter = counter;
+  const Measurement measurement = receive_response().measurement.value();
+  EXPECT_EQ(measurement.counter_send, request_counter);
+  EXPECT_EQ(measurement.server_receive, UnixTime{kTai - 37s});
+  EXPECT_EQ(measurement.server_transmit, UnixTime{kTai - 37s + 2us});
+  EXPECT_EQ(measurement.counter_receive, sync_counter);
+  EXPECT_FALSE(receive_sync(8).measurement);
+}
+
+TEST_F(UnicastClientTest, FollowUpOfALaterSyncWithTheSameIdCompletesNothing) {
+  std::ignore = receive_response();
+  std::ignore = receive_message({.is_two_step = true, .sequence_id = 7});
+  counter += 1'100'000'000;
+  EXPECT_FALSE(
+      receive_message({.type = kFollowUp, .sequence_id = 7, .timestamp = kTai + 1s}).measurement);
+}
+
+TEST_F(UnicastClientTest, RejectsMessagesOfAnotherClientServerOrDomain) {
+  const PtpMessage response{
+      .type = kDelayResponse, .sequence_id = sequence_id, .timestamp = kTai, .target = identity};
+  std::array messages{response, response, response, response, response};
+  ++messages[0].target.clock_identity;
+  ++messages[1].sequence_id;
+  messages[2].source = {1, 1};
+  messages[3].domain = 1;
+  messages[4].timestamp = {};
+  for (const PtpMessage& message : messages) {
+    EXPECT_TRUE(is_drop_reason(receive_message(message).status));
+  }
+  EXPECT_FALSE(receive_sync(1).measurement);
+  EXPECT_TRUE(receive_message(response).measurement);
+}
+
+TEST_F(UnicastClientTest, OvertakenAnnounceDoesNotRestoreTheLock) {
+  std::ignore = receive_response();
+  EXPECT_TRUE(receive_sync(1).measurement);
+  EXPECT_EQ(receive_announce(102, 7).suspect_counter, request_counter);
+  EXPECT_EQ(receive_announce(101, 6).status, ReplyStatus::kDuplicate);
+  start_request();
+  std::ignore = receive_response();
+  EXPECT_FALSE(receive_sync(2).measurement);
+  // That request met an unlocked server.
+  std::ignore = receive_announce(103, 6);
+  EXPECT_FALSE(receive_sync(3).measurement);
+}
+
+TEST_F(UnicastClientTest, LockExpiresWithoutAnnounces) {
+  counter += 3'600'000'000;
+  start_request();
+  std::ignore = receive_response();
+  EXPECT_FALSE(receive_sync(1).measurement);
+  EXPECT_EQ(client.describe_problem(get_now()), "it has sent no recent Announce message");
+}
+
+TEST_F(UnicastClientTest, RequestThatArrivedTwiceInvalidatesItsTransmitTimestamp) {
+  std::ignore = receive_response(kTai, request_counter + 500);
+  EXPECT_EQ(receive_sync(1).measurement.value().counter_send, request_counter + 500);
+  EXPECT_FALSE(receive_response().suspect_counter);
+  EXPECT_EQ(receive_response(kTai + 1us).suspect_counter, request_counter + 500);
+  start_request();
+  std::ignore = receive_response(kTai, request_counter + 500);
+  EXPECT_EQ(receive_sync(2).measurement.value().counter_send, request_counter);
+}
+
+TEST_F(UnicastClientTest, AcknowledgesACancellation) {
+  const UnicastTlv expected{UnicastTlv::Type::kAcknowledgeCancel, kSync};
+  const PtpActions actions =
+      receive_message({.type = kSignaling,
+                       .target = identity,
+                       .unicast_tlvs = {{UnicastTlv::Type::kCancel, kSync}}});
+  EXPECT_EQ(decode_ptp_message(actions.messages.at(0)).value().unicast_tlvs.at(0), expected);
+}
+
+TEST(PtpMessageTest, EncodesAGrantRequestAsTheStandardLaysItOut) {
+  const Bytes expected{0x0C, 2,   0, 54, 5, 0,    4,    0,    0,   0,   0,   0,   0,   0,
+                       0,    0,   0, 0,  0, 0,    1,    2,    3,   4,   5,   6,   7,   8,
+                       0,    1,   1, 2,  5, 0x7F, 255,  255,  255, 255, 255, 255, 255, 255,
+                       255,  255, 0, 4,  0, 6,    0x90, 0xFD, 0,   0,   0,   120};
+  const PtpMessage message{.type = kSignaling,
+                           .domain = 5,
+                           .source = {0x0102'0304'0506'0708, 1},
+                           .sequence_id = 0x0102,
+                           .unicast_tlvs = {{UnicastTlv::Type::kRequest, kDelayResponse, -3, 120}}};
+  EXPECT_EQ(encode_ptp_message(message), expected);
+  for (std::size_t size = 0; size < expected.size(); ++size) {
+    EXPECT_FALSE(decode_ptp_message(ByteView(expected).first(size)));
+  }
+  // Version 2.1, and the two bytes of padding of UDP over IPv6.
+  Bytes padded = expected;
+  padded[1] = 0x12;
+  padded.resize(padded.size() + 2);
+  EXPECT_EQ(decode_ptp_message(padded), message);
+  padded[0] |= 0x10;
+  EXPECT_FALSE(decode_ptp_message(padded));
+}
+
+TEST(PtpTimeScaleTest, DecodesTheClockAccuracy) {
+  for (const auto& [code, expected] :
+       std::initializer_list<std::pair<std::uint8_t, Duration>>{{0x20, 25ns},
+                                                                {0x21, 100ns},
+                                                                {0x22, 250ns},
+                                                                {0x23, 1us},
+                                                                {0x27, 100us},
+                                                                {0x29, 1ms},
+                                                                {0x2F, 1s},
+                                                                {0x31, 10s},
+                                                                {0xFE, 0s}}) {
+    EXPECT_EQ(get_announced_error({.clock_accuracy = code}), expected);
+  }
+}
+
+TEST(PortConflictTest, OnlyLastingRepliesToAnotherClientAreAConflict) {
+  const auto make_response = [](std::uint64_t target) {
+    return encode_ptp_message({.type = kDelayResponse, .target = {target, 1}});
+  };
+  PortConflictDetector detector;
+  detector.record_request(encode_ptp_message({.type = kDelayRequest, .source = {1, 1}}));
+  detector.record_reply(make_response(2), 0ms);
+  detector.record_reply(make_response(2), 100ms);
+  detector.record_reply(make_response(1), 1s);
+  detector.record_reply(encode_ptp_message({.type = kSync}), 2s);
+  detector.record_reply(make_response(3), 5min);
+  EXPECT_FALSE(detector.has_conflict());
+  detector.record_reply(make_response(3), 5min + 1s);
+  EXPECT_TRUE(detector.has_conflict());
+}
+
+}  // namespace
+}  // namespace curlew
