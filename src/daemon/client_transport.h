@@ -61,6 +61,8 @@ struct TransportOptions {
   SourceKind kind = SourceKind::kNtp;
   /// For SourceKind::kPhc: the socket of ptp4l, which replaces the server's address.
   std::filesystem::path socket_path;
+  /// For SourceKind::kPtp: receives copies of the packets, and so takes none from a daemon.
+  bool receives_copies = false;
 };
 
 /// Plain NTP over UDP, with kernel timestamps where the network driver supplies them, and hardware

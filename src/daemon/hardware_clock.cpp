@@ -22,7 +22,8 @@ class KernelClock final : public HardwareClock {
         // The caller's other functions belong to its thread.
         clocks_{.read_counter = clocks.read_counter,
                 .ticks_per_second = clocks.ticks_per_second,
-                .read_system_time = clocks.read_system_time} {}
+                .read_system_time = clocks.read_system_time,
+                .count_clock_steps = nullptr} {}
 
   PhcReading read_clock(const PhcRequest& request) override {
     PhcReading reading{.request_index = request.request_index};
@@ -46,6 +47,13 @@ class KernelClock final : public HardwareClock {
   Result<> read_device(const std::string& interface_name, PhcReading& reading) {
     if (!interface_name.empty()) {
       CURLEW_RETURN_IF_ERROR(check_interface(interface_name));
+    }
+    if (!clocks_.count_clock_steps) {
+      try {
+        clocks_.count_clock_steps = make_step_counter();
+      } catch (const std::exception& error) {
+        return make_failure("{}", error.what());
+      }
     }
     if (!device_) {
       CURLEW_ASSIGN_OR_RETURN(device_, NicClock::open_device(paths_.device));

@@ -24,32 +24,50 @@ SocketAddress replace_port(SocketAddress address, int port) {
   return address;
 }
 
-Result<UdpSocket> open_ptp_socket(const SocketAddress& server_address, int port,
-                                  const TransportOptions& options) {
+/// The port 0 of `peer_address` matches any.
+Result<UdpSocket> open_ptp_socket(const SocketAddress& peer_address, int local_port,
+                                  const TransportOptions& options, bool is_raw) {
   CURLEW_ASSIGN_OR_RETURN(
       const SocketAddress wildcard,
-      parse_socket_address(server_address.get_family() == AF_INET ? "0.0.0.0" : "::", 0));
-  // The peer's port 0 matches any, because some servers send from other ports.
+      parse_socket_address(peer_address.get_family() == AF_INET ? "0.0.0.0" : "::", 0));
   Result<UdpSocket> socket = UdpSocket::open_connected_socket(
-      replace_port(server_address, 0),
-      {.use_kernel_timestamps = true, .dscp = options.dscp, .shares_port = true},
-      replace_port(options.source_address.value_or(wildcard), port));
-  if (!socket && errno == EACCES) {
-    socket.error().message += "; PTP needs the capability CAP_NET_BIND_SERVICE";
+      peer_address,
+      {.use_kernel_timestamps = true, .dscp = options.dscp, .shares_port = true, .is_raw = is_raw},
+      replace_port(options.source_address.value_or(wildcard), local_port));
+  if (!socket && (errno == EACCES || errno == EPERM)) {
+    socket.error().message += fmt::format("; PTP needs the capability {}",
+                                          is_raw ? "CAP_NET_RAW" : "CAP_NET_BIND_SERVICE");
   }
   return socket;
 }
 
+/// Returns the payload of a raw socket's `packet`, or nothing unless it is for a port of PTP.
+ByteView find_ptp_payload(ByteView packet, const SocketAddress& server_address) {
+  ByteReader reader(packet);
+  if (server_address.get_family() == AF_INET && !packet.empty()) {
+    std::ignore = reader.read_bytes(std::size_t{4} * (packet[0] & 0xF));
+  }
+  std::ignore = reader.read_number<std::uint16_t>();
+  const int port = be16toh(reader.read_number<std::uint16_t>());
+  std::ignore = reader.read_number<std::uint32_t>();
+  return !reader.has_failed() &&
+                 (port == server_address.get_port() || port == server_address.get_port() + 1)
+             ? packet.last(reader.get_remaining_size())
+             : ByteView{};
+}
+
+/// With `is_raw`, the event socket only sends, and the other is raw and only receives.
 class PtpTransport final : public ClientTransport {
  public:
   PtpTransport(UdpSocket event_socket, UdpSocket general_socket, FileDescriptor poller,
-               const SocketAddress& server_address, TransportClocks clocks)
+               const SocketAddress& server_address, TransportClocks clocks, bool is_raw)
       : event_socket_(std::move(event_socket)),
         general_socket_(std::move(general_socket)),
         poller_(std::move(poller)),
         server_address_(server_address),
         clocks_(std::move(clocks)),
-        last_sample_(clocks_.take_sample()) {}
+        last_sample_(clocks_.take_sample()),
+        is_raw_(is_raw) {}
 
   [[nodiscard]] int get_descriptor() const override { return poller_.get(); }
   [[nodiscard]] bool receives_unsolicited_packets() const override { return true; }
@@ -60,8 +78,8 @@ class PtpTransport final : public ClientTransport {
   bool send_request(ByteView bytes) override {
     conflict_detector_.record_request(bytes);
     if (!is_event_message(bytes)) {
-      return general_socket_.send_datagram(
-          bytes, replace_port(server_address_, server_address_.get_port() + 1));
+      return (is_raw_ ? event_socket_ : general_socket_)
+          .send_datagram(bytes, replace_port(server_address_, server_address_.get_port() + 1));
     }
     last_sample_ = clocks_.take_sample();
     return requests_.send_request(event_socket_, server_address_, clocks_, bytes);
@@ -70,20 +88,22 @@ class PtpTransport final : public ClientTransport {
   std::optional<ReceivedReply> receive_reply() override {
     requests_.read_transmit_timestamps(event_socket_, clocks_);
     const ReceivedDatagram* datagram = receive_datagram(event_socket_);
+    const bool has_headers = is_raw_ && datagram == nullptr;
     datagram = datagram != nullptr ? datagram : receive_datagram(general_socket_);
     // Before it was connected, a socket received from anyone.
     if (datagram == nullptr ||
         !std::ranges::equal(datagram->sender.get_ip_bytes(), server_address_.get_ip_bytes())) {
       return std::nullopt;
     }
-    conflict_detector_.record_reply(datagram->bytes,
-                                    std::chrono::steady_clock::now().time_since_epoch());
+    const ByteView bytes =
+        has_headers ? find_ptp_payload(datagram->bytes, server_address_) : datagram->bytes;
+    conflict_detector_.record_reply(bytes, std::chrono::steady_clock::now().time_since_epoch());
     // Unlike a reply, a Sync may have arrived before the sample.
     const std::uint64_t counter_receive =
         std::max(clocks_.locate_packet(datagram->kernel_time, last_sample_).latest,
                  last_sample_.reading.counter.latest);
-    const SentRequest* const request = requests_.find_request(datagram->bytes, is_response_to);
-    return ReceivedReply{datagram->bytes, counter_receive,
+    const SentRequest* const request = requests_.find_request(bytes, is_response_to);
+    return ReceivedReply{bytes, counter_receive,
                          request != nullptr ? std::optional{request->counter_send} : std::nullopt};
   }
 
@@ -96,6 +116,7 @@ class PtpTransport final : public ClientTransport {
   TransportClocks clocks_;
   /// Precedes the latest Delay_Req.
   TransportSample last_sample_;
+  bool is_raw_;
   RequestLog requests_;
   PortConflictDetector conflict_detector_;
 };
@@ -144,9 +165,16 @@ Result<std::unique_ptr<ClientTransport>> open_ptp_transport(const SocketAddress&
                                                             TransportClocks clocks,
                                                             const TransportOptions& options) {
   const int port = server_address.get_port();
-  CURLEW_ASSIGN_OR_RETURN(UdpSocket event_socket, open_ptp_socket(server_address, port, options));
-  CURLEW_ASSIGN_OR_RETURN(UdpSocket general_socket,
-                          open_ptp_socket(server_address, port + 1, options));
+  const bool is_raw = options.receives_copies;
+  // Some servers send from other ports than their own. A socket that must only send has a peer
+  // port from which none does; it keeps the event port, which decides the route under ECMP.
+  constexpr int kDiscardPort = 9;
+  CURLEW_ASSIGN_OR_RETURN(UdpSocket event_socket,
+                          open_ptp_socket(replace_port(server_address, is_raw ? kDiscardPort : 0),
+                                          port, options, false));
+  CURLEW_ASSIGN_OR_RETURN(
+      UdpSocket general_socket,
+      open_ptp_socket(replace_port(server_address, 0), is_raw ? 0 : port + 1, options, is_raw));
   FileDescriptor poller(::epoll_create1(EPOLL_CLOEXEC));
   for (const int descriptor : {event_socket.get_descriptor(), general_socket.get_descriptor()}) {
     epoll_event event{.events = EPOLLIN};
@@ -156,7 +184,8 @@ Result<std::unique_ptr<ClientTransport>> open_ptp_transport(const SocketAddress&
   }
   clocks.hardware_timestamper = nullptr;
   return std::make_unique<PtpTransport>(std::move(event_socket), std::move(general_socket),
-                                        std::move(poller), server_address, std::move(clocks));
+                                        std::move(poller), server_address, std::move(clocks),
+                                        is_raw);
 }
 
 Result<std::unique_ptr<ClientTransport>> open_ptp4l_transport(TransportClocks clocks,

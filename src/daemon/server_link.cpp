@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "ntp/timing_loop.h"
-#include "ptp/port_conflict.h"
 
 namespace curlew {
 namespace {
@@ -112,7 +111,9 @@ std::optional<ReceivedReply> ServerLink::receive_reply(int descriptor) {
   if (reply && transport->has_port_conflict()) {
     sockets_.close_sockets();
     resume_time_ = std::chrono::steady_clock::now() + kPortConflictTimeout;
-    socket_error_.record_result(make_failure("{}", kPortConflictMessage));
+    socket_error_.record_result(make_failure(
+        "another PTP client on this host uses this server from the same address, and only one can "
+        "receive its replies; set source_address to another address of this host"));
     return std::nullopt;
   }
   // The negotiation takes seconds, and an unlocked source gives no exchange at any address.

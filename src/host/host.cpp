@@ -129,6 +129,7 @@ Host::Host(const HostSettings& settings, const LoadedCalibrations& calibrations,
                        state_->timekeeper.get_scale().to_counter_time(*counter))) {
     // The calibration has the settings of its own bound, but not those of the page.
     state_->timekeeper.start_withdrawal();
+    state_->has_outdated_ptp_exchanges = true;
   }
   if (!settings.route_floors.is_enabled()) {
     state_->timekeeper.withdraw_carried_answers();
@@ -160,6 +161,13 @@ void Host::handle_timer(CounterTicks now) {
   if (!state.pending_rejection_message.empty()) [[unlikely]] {
     state.alarms.raise_alarm(AlarmKind::kCalibrationRejected,
                              std::exchange(state.pending_rejection_message, {}));
+  }
+  if (std::exchange(state.has_outdated_ptp_exchanges, false)) [[unlikely]] {
+    for (std::size_t index = 0; index < state.servers.get_server_count(); ++index) {
+      if (state.servers.get_server(index).ptp_source) {
+        state.retract_exchanges(index, {});
+      }
+    }
   }
   state.timekeeper.handle_timer();
   state.observe_timekeeper();

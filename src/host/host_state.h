@@ -118,6 +118,9 @@ struct Host::State {
   /// Raised by the first timer, because the constructor calls no action.
   std::string pending_rejection_message;
   bool is_load_pending = false;
+  /// Whether the restored exchanges of PTP sources may have been accepted on weaker evidence of
+  /// lock.
+  bool has_outdated_ptp_exchanges = false;
   HostProgress progress;
   AlarmSet alarms;
   Timekeeper timekeeper;

@@ -16,6 +16,7 @@ void PortConflictDetector::record_reply(ByteView bytes, Duration now) {
   constexpr Duration kMaxReplySpacing = std::chrono::minutes{1};
   const std::optional<PtpMessage> reply = decode_ptp_message(bytes);
   if (!reply || reply->target == identity_ || reply->target == PortIdentity{} ||
+      reply->target.port_number == kSurveyPortNumber ||
       std::ranges::count(reply->unicast_tlvs, UnicastTlv::Type::kCancel, &UnicastTlv::type) != 0) {
     return;
   }

@@ -1,15 +1,13 @@
 #pragma once
 
 #include <optional>
-#include <string_view>
 
 #include "ptp/message.h"
 
 namespace curlew {
 
-inline constexpr std::string_view kPortConflictMessage =
-    "another PTP client on this host uses this server from the same address, and only one can "
-    "receive its replies; set source_address to another address of this host";
+/// Marks a survey, which reads copies of its replies, and so conflicts with no client.
+inline constexpr std::uint16_t kSurveyPortNumber = 0xFFFE;
 
 /// Detects that a socket receives what a server sends to another client on the same address.
 class PortConflictDetector {

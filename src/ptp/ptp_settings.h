@@ -32,6 +32,8 @@ struct PtpSettings {
   bool uses_ptp4l = true;
   /// For a hardware clock: the longest time since ptp4l received a Sync message.
   Duration max_reference_age = std::chrono::seconds{5};
+  /// Of the client's port identity.
+  std::uint16_t port_number = 1;
 
   bool operator==(const PtpSettings&) const = default;
 };

@@ -28,7 +28,7 @@ PtpActions PtpSource::process_reading(const PhcReading& reading) {
 
 void PtpSource::initialize_identity(NonceSource& nonce_source) {
   while (identity_.clock_identity == PortIdentity{}.clock_identity) {
-    identity_ = {nonce_source.generate_nonce(), 1};
+    identity_ = {nonce_source.generate_nonce(), settings_.port_number};
   }
 }
 

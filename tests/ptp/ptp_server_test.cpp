@@ -125,6 +125,21 @@ TEST_F(PtpServerTest, StricterClockClassInvalidatesEarlierExchanges) {
   EXPECT_GT(read_clock().get_bound_ns(), 90'000U);
 }
 
+TEST_F(PtpServerTest, RestartWithOtherSettingsInvalidatesEarlierExchanges) {
+  add_peer(0).server.state.clock_class = 7;
+  settings.tolerated_liars = 0;
+  settings.servers[0].ptp.max_clock_class = 7;
+  synchronize_host();
+  ASSERT_TRUE(host->request_save(read_counter()));
+  run_for(100ms);
+  kill_host();
+  settings.servers[0].ptp.max_clock_class = 6;
+  settings.page_settings_counter = read_counter();
+  start_host();
+  run_for(1s);
+  EXPECT_GT(read_clock().get_bound_ns(), 90'000U);
+}
+
 TEST_F(PtpServerTest, ErrorIsTheLargerOfMaxErrorAndTheAnnouncedAccuracy) {
   PtpPeer& peer = use_only_peer();
   synchronize_host();

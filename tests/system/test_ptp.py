@@ -78,7 +78,7 @@ def start_ntp_servers(
 
 def wait_for_source(host: Host, verdict: str, text: str = "") -> Any:
     """Returns the first source, once it has `verdict`, and `text` in its error or reason."""
-    sources = []
+    sources: list[Any] = []
 
     def has_verdict() -> bool:
         sources[:] = host.query_json("sources").get("sources", [])[:1]
@@ -213,6 +213,22 @@ def check_restarts_reloads_and_replay(directory: Path) -> None:
     answer = answers[last_row["counter_receive"]]
     assert answer["status"] == "synchronized"
     assert abs(int(answer["time_ns"]) - int(last_row["server_transmit_ns"])) < 100_000_000
+
+
+def check_survey_runs_beside_the_daemon(directory: Path) -> None:
+    site = make_site()
+    for address, transport in ((PTP_ADDRESS, "UDPv4"), ("[fd00::2]", "UDPv6")):
+        host = make_host(directory, [], FAST_POLLS + PTP_TABLE.replace(PTP_ADDRESS, address))
+        with contextlib.ExitStack() as stack:
+            start_ptp_server(stack, site, directory, f"network_transport {transport}")
+            stack.enter_context(host.start_daemon())
+            start_count = wait_for_exchanges(host)["exchange_count"]
+            result = run_program("curlewctl", "survey", host.config_path, "--duration=4s", "--json")
+            assert result.returncode == 0, result.stderr
+            assert json.loads(result.stdout)["servers"][0]["exchange_count"] >= 8
+            (source,) = host.query_json("sources")["sources"]
+            assert (source["verdict"], source["error"]) == ("accepted", None)
+            assert source["exchange_count"] >= start_count + 4
 
 
 def check_missing_capability_is_named(directory: Path) -> None:

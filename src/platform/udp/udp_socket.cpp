@@ -99,10 +99,12 @@ bool UdpSocket::send_datagram(ByteView bytes, const SocketAddress& peer_address)
 }
 
 Result<UdpSocket> UdpSocket::open_socket(int family, const UdpSocketOptions& options) {
-  UdpSocket result(FileDescriptor(socket(family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)));
+  UdpSocket result(FileDescriptor(
+      socket(family, (options.is_raw ? SOCK_RAW : SOCK_DGRAM) | SOCK_NONBLOCK | SOCK_CLOEXEC,
+             IPPROTO_UDP)));
   if (!result.descriptor_.is_open() ||
       (options.shares_port && !result.set_option(SOL_SOCKET, SO_REUSEADDR, 1)) ||
-      (family == AF_INET6 && !result.set_option(IPPROTO_IPV6, IPV6_V6ONLY, 1))) {
+      (family == AF_INET6 && !options.is_raw && !result.set_option(IPPROTO_IPV6, IPV6_V6ONLY, 1))) {
     return make_errno_failure("cannot open an {} UDP socket", family == AF_INET ? "IPv4" : "IPv6");
   }
   // The two low bits of the traffic class belong to ECN.

@@ -32,6 +32,9 @@ struct UdpSocketOptions {
   std::uint8_t dscp = 0;
   /// Other sockets with this option may bind the same port (SO_REUSEADDR).
   bool shares_port = false;
+  /// Receives a copy of each UDP packet, with its UDP header and any IPv4 header. Needs
+  /// CAP_NET_RAW.
+  bool is_raw = false;
 };
 
 /// A non-blocking UDP socket. An IPv6 socket carries only IPv6. ReceiveBatch reads from it.

@@ -20,8 +20,10 @@ PtpProbe::PtpProbe(const DaemonConfig& config, std::size_t server_index, Duratio
       // The trains must not keep one phase to the Sync messages.
       train_interval_(train_interval * 9 / 8),
       clocks_(clocks),
-      output_(output),
-      source_(make_ptp_source(server_.kind, server_.ptp)) {
+      output_(output) {
+  PtpSettings settings = server_.ptp;
+  settings.port_number = kSurveyPortNumber;
+  source_ = make_ptp_source(server_.kind, settings);
   if (const Result<> result = open_source(config); !result) {
     output_.errors[server_index_] = result.error().message;
     next_train_time_ = CounterTime::max();
@@ -43,9 +45,9 @@ Result<> PtpProbe::open_source(const DaemonConfig& config) {
     address = addresses.front();
   }
   if (server_.ptp.uses_ptp4l) {
-    CURLEW_ASSIGN_OR_RETURN(
-        transport_,
-        open_kernel_transport(address, clocks_, config.make_transport_options(server_)));
+    TransportOptions options = config.make_transport_options(server_);
+    options.receives_copies = true;
+    CURLEW_ASSIGN_OR_RETURN(transport_, open_kernel_transport(address, clocks_, options));
   }
   return {};
 }
@@ -79,15 +81,6 @@ void PtpProbe::receive_packet() {
   const std::optional<ReceivedReply> reply =
       transport_ ? transport_->receive_reply() : std::nullopt;
   if (!reply) {
-    return;
-  }
-  if (transport_->has_port_conflict()) {
-    transport_ = nullptr;
-    next_train_time_ = CounterTime::max();
-    output_.errors[server_index_] = kPortConflictMessage;
-    std::erase_if(output_.exchanges, [this](const Exchange& exchange) {
-      return exchange.server_index == server_index_;
-    });
     return;
   }
   const PtpActions actions = source_->process_packet(reply->bytes, reply->counter_receive,
