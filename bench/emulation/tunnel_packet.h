@@ -11,20 +11,20 @@
 namespace curlew {
 
 /// The live bench's emulated network card: a prefix on each NTP packet that replaces kernel
-/// timestamps. Between a daemon and its relay both times are the daemon's counter ticks. Between a
-/// relay and a server `wire_time` is scenario nanoseconds; the server adds its residence time to
-/// it and echoes the other fields.
+/// timestamps. Between a daemon and its network emulator both times are the daemon's counter ticks.
+/// Between a network emulator and a server `wire_time` is scenario nanoseconds; the server adds its
+/// residence time to it and echoes the other fields.
 struct TunnelHeader {
   std::uint32_t host_index = 0;
   /// In a reply: when the request that it answers left the host.
   std::int64_t request_time = 0;
-  /// When the packet left the sender or, after the relay, reached the receiver.
+  /// When the packet left the sender or, after the network emulator, reached the receiver.
   std::int64_t wire_time = 0;
   /// For an adaptive liar: the ends of the host's interval minus true time, in nanoseconds.
   std::array<std::int64_t, 2> context{};
   /// The request's emulated port. One real socket carries all flows.
   std::uint16_t source_port = 0;
-  /// The relay's own state.
+  /// The network emulator's own state.
   std::uint32_t request_host_latency_ns = 0;
 
   bool operator==(const TunnelHeader&) const = default;
@@ -44,7 +44,7 @@ void encode_tunnel_packet(const TunnelHeader& header, ByteView payload, Bytes& d
 [[nodiscard]] std::optional<TunnelPacket> decode_tunnel_packet(ByteView datagram);
 
 /// Appends `packet` to `bundle`, which starts empty. A bundle carries several tunneled packets in
-/// one datagram between a relay and a server.
+/// one datagram between a network emulator and a server.
 void append_to_bundle(ByteView packet, Bytes& bundle);
 
 /// Returns views of the packets in `datagram`, or none unless it is an intact bundle.

@@ -17,10 +17,10 @@ constexpr std::uint64_t kMaxBenchLagTicks = 100'000'000;
 
 class TunnelTransport final : public ClientTransport {
  public:
-  TunnelTransport(UdpSocket socket, const SocketAddress& relay_address, TransportClocks clocks,
+  TunnelTransport(UdpSocket socket, const SocketAddress& emulator_address, TransportClocks clocks,
                   std::uint32_t host_index)
       : socket_(std::move(socket)),
-        relay_address_(relay_address),
+        emulator_address_(emulator_address),
         clocks_(std::move(clocks)),
         host_index_(host_index),
         ports_(socket_.get_local_address().get_port()) {}
@@ -37,7 +37,7 @@ class TunnelTransport final : public ClientTransport {
                           .wire_time = counter,
                           .source_port = source_port_},
                          bytes, datagram_);
-    send_batch_.add_datagram(datagram_, relay_address_);
+    send_batch_.add_datagram(datagram_, emulator_address_);
     return send_batch_.send_datagrams(socket_) == 0;
   }
 
@@ -77,7 +77,7 @@ class TunnelTransport final : public ClientTransport {
   }
 
   UdpSocket socket_;
-  SocketAddress relay_address_;
+  SocketAddress emulator_address_;
   TransportClocks clocks_;
   std::uint32_t host_index_;
   /// They start at the real port, which differs after a restart.
@@ -91,11 +91,10 @@ class TunnelTransport final : public ClientTransport {
 
 }  // namespace
 
-Result<std::unique_ptr<ClientTransport>> open_tunnel_transport(const SocketAddress& relay_address,
-                                                               TransportClocks clocks,
-                                                               std::uint32_t host_index) {
-  CURLEW_ASSIGN_OR_RETURN(UdpSocket socket, UdpSocket::open_connected_socket(relay_address));
-  return std::make_unique<TunnelTransport>(std::move(socket), relay_address, std::move(clocks),
+Result<std::unique_ptr<ClientTransport>> open_tunnel_transport(
+    const SocketAddress& emulator_address, TransportClocks clocks, std::uint32_t host_index) {
+  CURLEW_ASSIGN_OR_RETURN(UdpSocket socket, UdpSocket::open_connected_socket(emulator_address));
+  return std::make_unique<TunnelTransport>(std::move(socket), emulator_address, std::move(clocks),
                                            host_index);
 }
 

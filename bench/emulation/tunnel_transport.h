@@ -6,6 +6,6 @@ namespace curlew {
 
 /// The live bench's transport: each packet starts with a TunnelHeader, which supplies its times.
 [[nodiscard]] Result<std::unique_ptr<ClientTransport>> open_tunnel_transport(
-    const SocketAddress& relay_address, TransportClocks clocks, std::uint32_t host_index);
+    const SocketAddress& emulator_address, TransportClocks clocks, std::uint32_t host_index);
 
 }  // namespace curlew

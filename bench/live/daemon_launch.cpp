@@ -13,8 +13,9 @@
 namespace curlew {
 namespace {
 
-/// Without it, a relay thread on a busy machine gets no more CPU time than each of the thousands of
-/// daemons that it wakes. In the tunnel, a daemon's scheduling delay changes no timestamp.
+/// Without it, a network emulator thread on a busy machine gets no more CPU time than each of the
+/// thousands of daemons that it wakes. In the tunnel, a daemon's scheduling delay changes no
+/// timestamp.
 constexpr int kTunnelNiceIncrement = 10;
 
 std::string format_configuration(const sim::Scenario& scenario,
@@ -34,6 +35,7 @@ std::string format_configuration(const sim::Scenario& scenario,
     text << "tolerated_liars = " << *scenario.tolerated_liars << '\n';
   }
   text << format_route_floors(scenario.route_floors);
+  text << "relay = " << std::boolalpha << scenario.is_relay_fleet() << '\n';
   for (const ServerAddress& server : environment.servers) {
     text << "[[server]]\nname = " << std::quoted(server.name)
          << "\naddress = " << std::quoted(server.address.to_string()) << '\n';

@@ -33,8 +33,8 @@ struct HostEnvironment {
   [[nodiscard]] std::filesystem::path get_state_directory() const { return directory / "state"; }
 };
 
-/// The directories, servers, relays and hosts of one run on this machine. Destruction stops all
-/// threads and processes and removes the directories.
+/// The directories, servers, network emulators and hosts of one run on this machine. Destruction
+/// stops all threads and processes and removes the directories.
 class Fleet {
  public:
   using InterfaceFactory =
@@ -45,9 +45,13 @@ class Fleet {
   [[nodiscard]] static Result<std::unique_ptr<Fleet>> create_fleet(
       RunPlan plan, const RecorderOptions& recorder_options);
 
+  /// Adds the fleet of the relays' machines, which this one then owns, stops and reports on. `plan`
+  /// has a result of sim::make_relay_fleet(). Call it before start_network().
+  [[nodiscard]] Result<Fleet*> add_relay_fleet(RunPlan plan);
+
   ~Fleet() { stop_threads(); }
 
-  /// Starts this shard's servers, and a relay to every server.
+  /// Starts this shard's servers, and a network emulator to every server.
   [[nodiscard]] Result<> start_network(const ShardLayout& layout,
                                        const InterfaceFactory& open_interface);
 
@@ -65,6 +69,9 @@ class Fleet {
   /// Call last, after stop_threads(). Submits the final batch and returns the recorder.
   [[nodiscard]] std::unique_ptr<RunRecorder> release_recorder();
 
+  /// As RunContext::check_aborted(), for the relays too.
+  [[nodiscard]] Result<> check_aborted();
+
   [[nodiscard]] RunContext& get_context() { return context_; }
   [[nodiscard]] const std::filesystem::path& get_directory() const {
     return disk_directory_.get_path();
@@ -74,17 +81,24 @@ class Fleet {
   }
 
  private:
-  Fleet(RunPlan plan, std::unique_ptr<RunRecorder> recorder, ScratchDirectory disk_directory,
-        ScratchDirectory memory_directory);
+  Fleet(RunPlan plan, ScratchDirectory disk_directory, ScratchDirectory memory_directory);
 
+  [[nodiscard]] static Result<std::unique_ptr<Fleet>> create_unrecorded_fleet(RunPlan plan);
+  void record_lags();
+  [[nodiscard]] std::filesystem::path get_runtime_directory(std::size_t host_index) const;
+  [[nodiscard]] ServerLaunch describe_server(std::size_t server_index) const;
   [[nodiscard]] HostEnvironment describe_environment(std::size_t host_index) const;
 
   RunContext context_;
+  /// Of a relay fleet: the scenario from which a file can derive it.
+  const sim::Scenario* parent_scenario_ = nullptr;
+  std::unique_ptr<Fleet> relay_fleet_;
+  /// Null in a relay fleet.
   std::unique_ptr<RunRecorder> recorder_;
   ScratchDirectory disk_directory_;
   ScratchDirectory memory_directory_;
-  /// These two are by server index.
   std::deque<ServerEndpoint> endpoints_;
+  /// By server index. Null for a source without a network emulator.
   std::vector<std::unique_ptr<HostInterface>> interfaces_;
   std::vector<std::jthread> threads_;
 };

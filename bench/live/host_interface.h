@@ -34,8 +34,8 @@ struct HostReply {
   ByteView payload;
 };
 
-/// The side of one server's relay that faces the hosts. It decides how modelled times become the
-/// hosts' timestamps. Only the relay's thread calls the non-const functions.
+/// The side of one server's network emulator that faces the hosts. It decides how modelled times
+/// become the hosts' timestamps. Only the network emulator's thread calls the non-const functions.
 class HostInterface {
  public:
   virtual ~HostInterface() = default;

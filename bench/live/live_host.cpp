@@ -2,11 +2,11 @@
 
 #include <fcntl.h>
 
-#include <bit>
 #include <csignal>
 #include <thread>
 
 #include "bench/emulation/fault_injection.h"
+#include "bench/emulation/relay_page.h"
 #include "bench/live/daemon_launch.h"
 #include "bench/live/host_disk.h"
 #include "bench/live/scored_host.h"
@@ -18,10 +18,6 @@
 
 namespace curlew {
 namespace {
-
-BootId make_boot_id(std::size_t host_index, std::size_t boot_index) {
-  return std::bit_cast<BootId>(std::array<std::uint64_t, 2>{host_index, boot_index});
-}
 
 InjectedDiskFault to_injected_fault(std::optional<sim::DiskFaultMode> mode) {
   constexpr std::array kFaultsByMode{InjectedDiskFault::kFull, InjectedDiskFault::kError,

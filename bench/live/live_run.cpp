@@ -11,6 +11,7 @@
 #include "bench/live/scored_host.h"
 #include "bench/live/stamping_task.h"
 #include "bench/live/tunnel_interface.h"
+#include "bench/sim/relay_fleet.h"
 #include "bench/simulate/scenario_description.h"
 #include "bench/simulate/worker_pool.h"
 #include "common/checksum.h"
@@ -51,7 +52,7 @@ void configure_warmup_host(const sim::Scenario& scenario, const HandOver& hand_o
   }
 }
 
-Result<HandOver> prepare_hand_over(const sim::Scenario& scenario, const ShardLayout& layout) {
+sim::ScenarioTime select_hand_over_time(const sim::Scenario& scenario, const ShardLayout& layout) {
   std::size_t max_host_count = 0;
   for (std::size_t index = 0; index < layout.get_shard_count(); ++index) {
     max_host_count = std::max(max_host_count, layout.get_hosts(index).get_host_count());
@@ -59,9 +60,12 @@ Result<HandOver> prepare_hand_over(const sim::Scenario& scenario, const ShardLay
   const Duration lead_time = std::clamp((scenario.duration - scenario.warmup) / kSettlingDivisor,
                                         kMinLeadTime, kSettlingTime) +
                              kDaemonStartInterval * max_host_count;
-  const sim::HostRange hosts = layout.get_hosts(layout.get_own_index());
-  HandOver hand_over{.time = std::max(scenario.warmup - lead_time, 0ns),
-                     .machines = HostMachines(hosts.get_host_count())};
+  return std::max(scenario.warmup - lead_time, 0ns);
+}
+
+Result<HandOver> prepare_hand_over(const sim::Scenario& scenario, sim::HostRange hosts,
+                                   sim::ScenarioTime time) {
+  HandOver hand_over{.time = time, .machines = HostMachines(hosts.get_host_count())};
   while (hand_over.server_sockets.size() < scenario.servers.size()) {
     CURLEW_ASSIGN_OR_RETURN(UdpSocket socket, open_tunnel_socket());
     hand_over.server_sockets.push_back(std::move(socket));
@@ -102,23 +106,58 @@ std::uint32_t compute_configuration_digest(const RunDescription& description) {
   return compute_crc32(view_as_bytes(text));
 }
 
+/// The relays' machines. Each shard runs all of them, and the servers that they poll, on loopback.
+struct RelayHandOver {
+  sim::Scenario scenario;
+  ShardLayout layout;
+  HandOver hand_over;
+};
+
+Result<std::optional<RelayHandOver>> prepare_relays(const sim::Scenario& scenario,
+                                                    sim::ScenarioTime time) {
+  if (!scenario.has_relays()) {
+    return std::nullopt;
+  }
+  sim::Scenario fleet = sim::make_relay_fleet(scenario);
+  CURLEW_ASSIGN_OR_RETURN(ShardLayout layout, ShardLayout::create_layout(fleet, 0, {}));
+  CURLEW_ASSIGN_OR_RETURN(HandOver hand_over, prepare_hand_over(fleet, layout.get_hosts(0), time));
+  return RelayHandOver{std::move(fleet), std::move(layout), std::move(hand_over)};
+}
+
+/// `hand_over` must outlive `fleet`.
+Result<> start_daemons(Fleet& fleet, const ShardLayout& layout, HandOver& hand_over) {
+  RunContext& context = fleet.get_context();
+  CURLEW_RETURN_IF_ERROR(fleet.start_network(layout, [&](std::size_t index) {
+    return make_tunnel_interface(context.plan, hand_over.machines,
+                                 std::move(hand_over.server_sockets[index]));
+  }));
+  fleet.start_hosts([&](std::size_t host_index, HostEnvironment environment) {
+    const std::size_t offset = host_index - context.plan.hosts.first;
+    return make_live_host(context, host_index, std::move(environment), *hand_over.machines[offset],
+                          std::move(hand_over.states[offset]));
+  });
+  return {};
+}
+
 /// Returns the recorder with all batches submitted, once no process or directory remains.
 Result<std::unique_ptr<RunRecorder>> run_fleet(const RunPlan& plan, const ShardLayout& layout,
                                                const RecorderOptions& recorder_options,
-                                               HandOver hand_over) {
+                                               HandOver hand_over,
+                                               std::optional<RelayHandOver> relays) {
   const HostMachines& machines = hand_over.machines;
   const RunSupervisor supervisor;
   CURLEW_ASSIGN_OR_RETURN(const auto fleet, Fleet::create_fleet(plan, recorder_options));
   RunContext& context = fleet->get_context();
-  CURLEW_RETURN_IF_ERROR(fleet->start_network(layout, [&](std::size_t index) {
-    return make_tunnel_interface(plan, machines, std::move(hand_over.server_sockets[index]));
-  }));
+  if (relays) {
+    CURLEW_ASSIGN_OR_RETURN(
+        Fleet* const relay_fleet,
+        fleet->add_relay_fleet({relays->scenario,
+                                describe_live_run(relays->scenario, relays->layout),
+                                relays->layout.get_hosts(0), plan.daemon_start_time, plan.clock}));
+    CURLEW_RETURN_IF_ERROR(start_daemons(*relay_fleet, relays->layout, relays->hand_over));
+  }
   const EventRecorders recorders = add_event_recorders(machines, fleet->get_memory_directory());
-  fleet->start_hosts([&](std::size_t host_index, HostEnvironment environment) {
-    const std::size_t offset = host_index - plan.hosts.first;
-    return make_live_host(context, host_index, std::move(environment), *machines[offset],
-                          std::move(hand_over.states[offset]));
-  });
+  CURLEW_RETURN_IF_ERROR(start_daemons(*fleet, layout, hand_over));
   for (std::unique_ptr<ScheduledTask>& task : make_stamping_tasks(context, machines)) {
     fleet->start_task(std::move(task));
   }
@@ -141,7 +180,11 @@ Result<Score> run_live_cluster(const sim::Scenario& scenario, const ShardOptions
   const sim::HostRange hosts = layout.get_hosts(options.shard_index);
   CURLEW_RETURN_IF_ERROR(prepare_machine(scenario, hosts.get_host_count()));
   const RunDescription description = describe_live_run(scenario, layout);
-  CURLEW_ASSIGN_OR_RETURN(HandOver hand_over, prepare_hand_over(scenario, layout));
+  CURLEW_ASSIGN_OR_RETURN(
+      HandOver hand_over,
+      prepare_hand_over(scenario, hosts, select_hand_over_time(scenario, layout)));
+  CURLEW_ASSIGN_OR_RETURN(std::optional<RelayHandOver> relays,
+                          prepare_relays(scenario, hand_over.time));
 
   CURLEW_ASSIGN_OR_RETURN(
       AgreedStart start,
@@ -155,8 +198,8 @@ Result<Score> run_live_cluster(const sim::Scenario& scenario, const ShardOptions
   }
   recorder_options.run_id = start.run_id;
   recorder_options.shard_index = static_cast<std::uint32_t>(options.shard_index);
-  CURLEW_ASSIGN_OR_RETURN(const auto recorder,
-                          run_fleet(plan, layout, recorder_options, std::move(hand_over)));
+  CURLEW_ASSIGN_OR_RETURN(const auto recorder, run_fleet(plan, layout, recorder_options,
+                                                         std::move(hand_over), std::move(relays)));
   start.announcer.request_stop();
   return recorder->finish_run(options.finish_timeout);
 }

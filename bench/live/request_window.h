@@ -10,8 +10,9 @@
 
 namespace curlew {
 
-/// Flow control from a relay to its server. A lockstep burst that the modelled network delivers
-/// would overflow the real network's queues, so it waits here. The wait changes no timestamp.
+/// Flow control from a network emulator to its server. A lockstep burst that the modelled network
+/// delivers would overflow the real network's queues, so it waits here. The wait changes no
+/// timestamp.
 class RequestWindow {
  public:
   /// A request without a reply frees its slot after this time, several round trips of a WAN.

@@ -65,7 +65,7 @@ Result<> RunSupervisor::supervise_run(std::span<const std::unique_ptr<Fleet>> fl
       return make_failure("interrupted by signal {}", received_signal.load());
     }
     for (const std::unique_ptr<Fleet>& fleet : fleets) {
-      CURLEW_RETURN_IF_ERROR(fleet->get_context().check_aborted());
+      CURLEW_RETURN_IF_ERROR(fleet->check_aborted());
     }
     if (now >= batch_time) {
       batch_time = now + kBatchInterval;

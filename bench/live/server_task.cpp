@@ -7,7 +7,6 @@
 #include "bench/process/child_process.h"
 #include "bench/process/scratch_directory.h"
 #include "bench/sim/event_timeline.h"
-#include "bench/sim/scenario_file.h"
 
 namespace curlew {
 namespace {
@@ -19,16 +18,16 @@ constexpr Duration kProcessCheckInterval = 1s;
 
 class ServerTask final : public ScheduledTask {
  public:
-  ServerTask(RunContext& context, ServerEndpoint& endpoint, std::filesystem::path directory)
+  ServerTask(RunContext& context, ServerEndpoint& endpoint, ServerLaunch launch)
       : context_(context),
         scenario_(context.plan.scenario),
         endpoint_(endpoint),
-        directory_(std::move(directory)),
+        launch_(std::move(launch)),
         outages_(scenario_,
                  [&](const sim::Event& event) {
                    return event.has_kind<sim::ServerOutage>() &&
                           event.selects_server(endpoint.server_index) && !event.hosts &&
-                          event.site_indexes.empty();
+                          event.relay_indexes.empty() && event.site_indexes.empty();
                  }),
         next_time_(context.plan.clock.read_time()) {}
 
@@ -76,15 +75,16 @@ class ServerTask final : public ScheduledTask {
   }
 
   Result<> start_server() {
-    const std::filesystem::path scenario_path = directory_ / "scenario.toml";
-    CURLEW_RETURN_IF_ERROR(recreate_directory(directory_));
-    CURLEW_RETURN_IF_ERROR(write_scratch_file(scenario_path, sim::format_scenario(scenario_)));
+    const std::filesystem::path scenario_path = launch_.directory / "scenario.toml";
+    CURLEW_RETURN_IF_ERROR(recreate_directory(launch_.directory));
+    CURLEW_RETURN_IF_ERROR(write_scratch_file(scenario_path, launch_.scenario_text));
     CURLEW_ASSIGN_OR_RETURN(const auto program, find_sibling_program("curlew-bench-server"));
+    std::vector<std::string> arguments{
+        program,       "--listen",       endpoint_.listen_address.to_string(),  "--scenario",
+        scenario_path, "--server-index", std::to_string(endpoint_.server_index)};
+    std::ranges::copy(launch_.extra_arguments, std::back_inserter(arguments));
     CURLEW_RETURN_IF_ERROR(process_.start_process(
-        {.arguments = {program, "--listen", endpoint_.listen_address.to_string(), "--scenario",
-                       scenario_path, "--server-index", std::to_string(endpoint_.server_index)},
-         .log_path = directory_ / "log",
-         .has_channel = true}));
+        {.arguments = arguments, .log_path = launch_.directory / "log", .has_channel = true}));
     CURLEW_ASSIGN_OR_RETURN(const std::string line, process_.read_line(kListenTimeout));
     CURLEW_ASSIGN_OR_RETURN(const SocketAddress address,
                             parse_socket_address(line.substr(line.rfind(' ') + 1), 0));
@@ -95,7 +95,7 @@ class ServerTask final : public ScheduledTask {
   RunContext& context_;
   const sim::Scenario& scenario_;
   ServerEndpoint& endpoint_;
-  std::filesystem::path directory_;
+  ServerLaunch launch_;
   sim::EventTimeline outages_;
   sim::ScenarioTime next_time_;
   sim::ScenarioTime check_time_ = sim::kNever;
@@ -105,8 +105,8 @@ class ServerTask final : public ScheduledTask {
 }  // namespace
 
 std::unique_ptr<ScheduledTask> make_server_task(RunContext& context, ServerEndpoint& endpoint,
-                                                const std::filesystem::path& directory) {
-  return std::make_unique<ServerTask>(context, endpoint, directory);
+                                                ServerLaunch launch) {
+  return std::make_unique<ServerTask>(context, endpoint, std::move(launch));
 }
 
 }  // namespace curlew

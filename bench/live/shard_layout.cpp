@@ -76,7 +76,11 @@ Result<std::vector<std::size_t>> divide_hosts(std::size_t host_count, std::size_
 }  // namespace
 
 ShardLayout::ShardLayout(const sim::Scenario& scenario, std::size_t own_index)
-    : server_count_(scenario.servers.size()), own_index_(own_index) {}
+    : own_index_(own_index) {
+  for (const sim::Server& server : scenario.servers) {
+    is_relay_.push_back(server.is_relay());
+  }
+}
 
 Result<ShardLayout> ShardLayout::create_layout(const sim::Scenario& scenario,
                                                std::size_t shard_index,
@@ -86,7 +90,7 @@ Result<ShardLayout> ShardLayout::create_layout(const sim::Scenario& scenario,
   CURLEW_ASSIGN_OR_RETURN(
       layout.host_boundaries_,
       divide_hosts(scenario.get_host_count(), std::max(peers.size(), 1UL), std::move(weights)));
-  const std::size_t port_count = 1 + 2 * layout.server_count_;
+  const std::size_t port_count = 1 + 2 * scenario.servers.size();
   for (const std::string& peer : peers) {
     CURLEW_ASSIGN_OR_RETURN(const SocketAddress address, resolve_peer(peer, port_count));
     for (const SocketAddress& earlier_address : layout.base_addresses_) {
@@ -109,7 +113,7 @@ sim::HostRange ShardLayout::get_hosts(std::size_t shard_index) const {
 }
 
 std::size_t ShardLayout::get_server_shard(std::size_t server_index) const {
-  return server_index * get_shard_count() / server_count_;
+  return is_relay_[server_index] ? own_index_ : server_index * get_shard_count() / is_relay_.size();
 }
 
 SocketAddress ShardLayout::get_beacon_address(std::size_t shard_index) const {
@@ -120,7 +124,7 @@ SocketAddress ShardLayout::get_server_address(std::size_t server_index) const {
   return offset_address(get_server_shard(server_index), 1 + 2 * server_index);
 }
 
-SocketAddress ShardLayout::get_relay_address(std::size_t server_index) const {
+SocketAddress ShardLayout::get_emulator_address(std::size_t server_index) const {
   return offset_address(own_index_, 2 + 2 * server_index);
 }
 

@@ -13,7 +13,7 @@ namespace curlew {
 inline constexpr std::uint16_t kDefaultShardPort = 12'300;
 
 /// Divides hosts, servers and UDP ports among the machines of a run. From its base port P, a shard
-/// uses P for beacons, P + 1 + 2i for server i and P + 2 + 2i for its relay to server i.
+/// uses P for beacons, P + 1 + 2i for server i and P + 2 + 2i for its network emulator to server i.
 class ShardLayout {
  public:
   /// `peers` has one "HOST[:PORT]" for each shard. Without peers, the run is one shard on loopback
@@ -26,11 +26,12 @@ class ShardLayout {
   [[nodiscard]] std::size_t get_own_index() const { return own_index_; }
   [[nodiscard]] std::size_t get_shard_count() const { return base_addresses_.size(); }
   [[nodiscard]] sim::HostRange get_hosts(std::size_t shard_index) const;
+  /// Every shard runs every relay, whose clock page is in the time frame of its machine.
   [[nodiscard]] std::size_t get_server_shard(std::size_t server_index) const;
 
   [[nodiscard]] SocketAddress get_beacon_address(std::size_t shard_index) const;
   [[nodiscard]] SocketAddress get_server_address(std::size_t server_index) const;
-  [[nodiscard]] SocketAddress get_relay_address(std::size_t server_index) const;
+  [[nodiscard]] SocketAddress get_emulator_address(std::size_t server_index) const;
 
  private:
   ShardLayout(const sim::Scenario& scenario, std::size_t own_index);
@@ -40,7 +41,8 @@ class ShardLayout {
 
   /// The first host of each shard, and then the host count.
   std::vector<std::size_t> host_boundaries_;
-  std::size_t server_count_;
+  /// By server index.
+  std::vector<bool> is_relay_;
   std::size_t own_index_;
   std::vector<SocketAddress> base_addresses_;
 };

@@ -3,7 +3,7 @@
 #include <unordered_map>
 
 #include "bench/emulation/tunnel_packet.h"
-#include "bench/live/relay.h"
+#include "bench/live/network_emulator.h"
 #include "bench/simulate/ground_truth.h"
 #include "bench/simulate/nic_timestamper.h"
 
@@ -89,7 +89,7 @@ class TunnelInterface final : public HostInterface {
 
 Result<UdpSocket> open_tunnel_socket() {
   return UdpSocket::open_bound_socket(make_loopback_address(),
-                                      {.receive_buffer_size = kRelayBufferSize});
+                                      {.receive_buffer_size = kEmulatorBufferSize});
 }
 
 std::unique_ptr<HostInterface> make_tunnel_interface(const RunPlan& plan,

@@ -23,7 +23,7 @@ TEST(ShardLayoutTest, DividesHostsServersAndPorts) {
   EXPECT_EQ(layout.get_hosts(2).last, 7U);
   EXPECT_EQ(layout.get_server_address(2).to_string(), "127.0.0.2:905");
   EXPECT_EQ(layout.get_server_address(5).to_string(), "127.0.0.3:12311");
-  EXPECT_EQ(layout.get_relay_address(5).to_string(), "127.0.0.2:912");
+  EXPECT_EQ(layout.get_emulator_address(5).to_string(), "127.0.0.2:912");
 }
 
 TEST(ShardLayoutTest, DividesHostsByWeight) {
@@ -40,7 +40,7 @@ TEST(ShardLayoutTest, DividesHostsByWeight) {
 TEST(ShardLayoutTest, UsesOnlyLoopbackWithoutPeers) {
   const ShardLayout layout = create_layout(0, {}).value();
   EXPECT_EQ(layout.get_server_address(5).to_string(), "127.0.0.1:0");
-  EXPECT_EQ(layout.get_relay_address(5).to_string(), "127.0.0.1:0");
+  EXPECT_EQ(layout.get_emulator_address(5).to_string(), "127.0.0.1:0");
 }
 
 TEST(ShardLayoutTest, RejectsUnusablePeerLists) {

@@ -77,8 +77,9 @@ void define_program(Command& program) {
   program.add_flag("--counter-table", options.use_counter_table,
                    "Read the counter and the boot ID from the table in the runtime directory");
   program
-      .add_option("--tunnel-host-index", options.tunnel_host_index,
-                  "Exchange tunneled packets with the relay of curlew-bench, as this host")
+      .add_option(
+          "--tunnel-host-index", options.tunnel_host_index,
+          "Exchange tunneled packets with the network emulator of curlew-bench, as this host")
       .set_range(0, UINT32_MAX);
   program.add_option("--machine-id", options.machine_id, "Replaces /etc/machine-id");
   program.add_option("--fault-file", options.fault_file, "Injects disk faults and suspensions")

@@ -1,4 +1,4 @@
-#include "bench/live/relay.h"
+#include "bench/live/network_emulator.h"
 
 #include <poll.h>
 
@@ -7,6 +7,7 @@
 #include <map>
 #include <unordered_map>
 
+#include "bench/emulation/relay_page.h"
 #include "bench/emulation/tunnel_packet.h"
 #include "bench/live/request_window.h"
 #include "bench/sim/network_path.h"
@@ -20,7 +21,7 @@ using sim::Direction;
 using sim::ScenarioTime;
 
 /// A request enters the queue this long after its modelled arrival, so that requests which the
-/// relay receives out of order enter it in order.
+/// network emulator receives out of order enter it in order.
 constexpr Duration kReorderWindow = 1ms;
 
 /// The longest wait between two checks for a stop request.
@@ -29,8 +30,9 @@ constexpr Duration kMaxPollTimeout = 50ms;
 /// Traffic counts are recorded this often, so that an interrupted run has them too.
 constexpr Duration kTrafficInterval = 1s;
 
-/// The relay alternates between handling due packets and reading its sockets. It takes fewer new
-/// requests than it can complete, so an overload cannot build an unbounded backlog in memory.
+/// The network emulator alternates between handling due packets and reading its sockets. It takes
+/// fewer new requests than it can complete, so an overload cannot build an unbounded backlog in
+/// memory.
 constexpr std::size_t kDueBatchSize = 256;
 constexpr std::size_t kRequestBatchSize = kDueBatchSize / 4;
 
@@ -62,7 +64,7 @@ RequestWindow make_request_window(const RunPlan& plan, const HostInterface& host
 
 struct Path {
   sim::NetworkPath network;
-  /// Tells the relay what the server process will do.
+  /// Tells the network emulator what the server process will do.
   sim::ServerModel server;
   SocketAddress host_address;
   Bytes previous_reply;
@@ -85,10 +87,10 @@ struct Packet {
   Bytes payload;
 };
 
-class Relay {
+class NetworkEmulator {
  public:
-  Relay(RunContext& context, const ServerEndpoint& server, HostInterface& hosts,
-        UdpSocket server_socket)
+  NetworkEmulator(RunContext& context, const ServerEndpoint& server, HostInterface& hosts,
+                  UdpSocket server_socket)
       : context_(context),
         plan_(context.plan),
         server_(server),
@@ -98,6 +100,9 @@ class Relay {
         window_(make_request_window(plan_, hosts)),
         traffic_time_(plan_.scenario.warmup) {
     const sim::Scenario& scenario = plan_.scenario;
+    if (scenario.servers[server.server_index].is_relay()) {
+      relay_uptime_.emplace(scenario, server.server_index);
+    }
     for (std::size_t index = plan_.hosts.first; index <= plan_.hosts.last; ++index) {
       if (scenario.servers[server.server_index].serves_site(scenario.get_site_index(index))) {
         paths_.emplace(index, Path{.network = {scenario, index, server.server_index},
@@ -106,7 +111,7 @@ class Relay {
     }
   }
 
-  void relay_packets(const std::stop_token& stop_token) {
+  void forward_packets(const std::stop_token& stop_token) {
     std::vector<pollfd> descriptors;
     for (const UdpSocket& socket : hosts_.get_sockets()) {
       descriptors.push_back({.fd = socket.get_descriptor(), .events = POLLIN});
@@ -149,7 +154,7 @@ class Relay {
       for (const ReceivedDatagram& datagram : reply_batch_.receive_datagrams(server_socket_)) {
         if (datagram.sender == server_.get_address()) {
           std::ranges::for_each(split_bundle(datagram.bytes),
-                                std::bind_front(&Relay::receive_reply, this));
+                                std::bind_front(&NetworkEmulator::receive_reply, this));
         }
       }
     }
@@ -225,7 +230,8 @@ class Relay {
              std::min<std::int64_t>(packet.request_host_latency.count(), UINT32_MAX))},
         packet.payload, datagram_);
     std::optional<RequestWindow::RequestId> id;
-    if (!model.draw_response({dequeue_time, dequeue_time}).is_down) {
+    if (!model.draw_response({dequeue_time, dequeue_time}).is_down &&
+        (!relay_uptime_ || relay_uptime_->find_boot(dequeue_time))) {
       id = {packet.host_index, packet.departure_time};
       expected_reply_count_ += is_reply_counted(packet.departure_time) ? 1 : 0;
     }
@@ -347,6 +353,7 @@ class Relay {
   std::unordered_map<std::size_t, Path> paths_;
   /// By due time.
   std::multimap<ScenarioTime, Packet> pending_packets_;
+  std::optional<RelayUptime> relay_uptime_;
   sim::ServerQueue queue_;
   RequestWindow window_;
   ScenarioTime last_arrival_time_{};
@@ -363,13 +370,13 @@ class Relay {
 
 }  // namespace
 
-Result<std::jthread> start_relay_thread(RunContext& context, const ServerEndpoint& server,
-                                        HostInterface& host_interface) {
-  CURLEW_ASSIGN_OR_RETURN(UdpSocket socket,
-                          UdpSocket::open_bound_socket(server.relay_address,
-                                                       {.receive_buffer_size = kRelayBufferSize}));
+Result<std::jthread> start_network_emulator(RunContext& context, const ServerEndpoint& server,
+                                            HostInterface& host_interface) {
+  CURLEW_ASSIGN_OR_RETURN(
+      UdpSocket socket, UdpSocket::open_bound_socket(server.emulator_address,
+                                                     {.receive_buffer_size = kEmulatorBufferSize}));
   return std::jthread([&, socket = std::move(socket)](const std::stop_token& stop_token) mutable {
-    Relay(context, server, host_interface, std::move(socket)).relay_packets(stop_token);
+    NetworkEmulator(context, server, host_interface, std::move(socket)).forward_packets(stop_token);
   });
 }
 

@@ -1,0 +1,84 @@
+"""curlew-bench live with relays, PTP servers and hardware clocks."""
+
+import json
+from pathlib import Path
+
+import pytest
+from live_bench import read_process_status, read_score, start_live_bench, wait_for_children
+from programs import wait_until
+
+HOST_COUNT = 12
+
+
+def write_site_scenario(
+    directory: Path, sources: list[str], seconds: int, *events: tuple[int, str]
+) -> Path:
+    """Each event is (seconds after the warmup, its other TOML keys)."""
+    servers = ", ".join(f"{{{keys}}}" for keys in sources)
+    tables = ", ".join(f'{{at = "20m{start}s", {keys}}}' for start, keys in events)
+    path = directory / "scenario.toml"
+    path.write_text(
+        f"""
+        name = "near-sources"
+        warmup = "20m"
+        duration = "20m{seconds}s"
+        probe_interval = "100ms"
+        site = [{{name = "a", hosts = {HOST_COUNT}}}, {{name = "b", hosts = 0}}]
+        link = [{{between = ["a", "a"], delay = "20us"}}, {{between = ["a", "b"], delay = "200us"}}]
+        server = [{servers}]
+        event = [{tables}]
+        """
+    )
+    return path
+
+
+RELAY_SOURCES = [
+    *(f'name = "s{index}", site = "b", polled_by = "relays"' for index in range(6)),
+    *(
+        f'name = "r{index}", site = "a", kind = "relay", transmit_latency = "30us"'
+        for index in range(6)
+    ),
+]
+
+
+def test_two_lying_relays_two_lying_servers_and_a_lost_relay_cost_no_answer(tmp_path: Path) -> None:
+    scenario = write_site_scenario(
+        tmp_path,
+        RELAY_SOURCES,
+        40,
+        (0, 'kind = "congestion", direction = "both", utilization = 0.3, queue_mean = "50us"'),
+        (1, 'kind = "server_error", step = "2ms", servers = ["s0", "s1"]'),
+        (1, 'kind = "server_error", step = "400us", duration = "20s", servers = ["r0", "r1"]'),
+        (21, 'kind = "adaptive_error", edge = "latest", servers = ["r0", "r1"]'),
+        (2, 'kind = "server_outage", duration = "7s", servers = ["r2"]'),
+        (10, 'kind = "restart", mode = "reboot", duration = "4s", relays = ["r3"]'),
+        (16, 'kind = "restart", mode = "crash", duration = "5s", relays = ["r4"]'),
+        (18, 'kind = "pause", duration = "10s", relays = ["r5"]'),
+        (24, 'kind = "loss", probability = 1, relays = ["r2"]'),
+        (30, 'kind = "loss", probability = 1, servers = ["r3"]'),
+    )
+    with start_live_bench(scenario) as bench:
+        daemons = wait_for_children(bench, "curlew-bench-daemon", HOST_COUNT + 6)
+        wait_for_children(bench, "curlew-bench-server", len(RELAY_SOURCES) - 1)
+        wait_until(
+            lambda: any("stopped" in read_process_status(pid).get("State", "") for pid in daemons),
+            "a paused relay",
+        )
+        score = read_score(bench, expected_exit_code=0)
+    assert set(score["promises"].values()) == {"held"}
+    assert score["coverage"] == 1
+    assert score["availability"] == 1
+
+
+def test_hosts_have_no_time_but_the_relays(tmp_path: Path) -> None:
+    """The bench must serve the relays' pages, so an error of their servers reaches the hosts."""
+    names = ", ".join(f'"s{index}"' for index in range(6))
+    scenario = write_site_scenario(
+        tmp_path,
+        RELAY_SOURCES,
+        12,
+        (0, f'kind = "server_error", step = "50ms", servers = [{names}]'),
+    )
+    with start_live_bench(scenario) as bench:
+        score = json.loads(bench.communicate(timeout=600)[0])
+    assert score["error_us"]["p50"] == pytest.approx(50_000, rel=0.05)
