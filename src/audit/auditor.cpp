@@ -10,6 +10,7 @@
 #include "client/segment_builder.h"
 
 #include "common/time_text.h"
+#include "ntp/relay_identity.h"
 
 namespace curlew {
 namespace {
@@ -36,7 +37,8 @@ Period get_requested_period(const AuditSettings& settings) {
 
 bool may_have_declarations(const HistoryBlock& block) {
   return std::ranges::any_of(block.servers, [&block](const ServerRecord& server) {
-    return !block.declarations || server.declarations != ServerDeclarations{};
+    return !block.declarations || server.declarations != ServerDeclarations{} ||
+           decode_relay_identity(server.stratum, server.reference_id);
   });
 }
 

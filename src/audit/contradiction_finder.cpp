@@ -70,6 +70,10 @@ void ContradictionFinder::finish_history() {
   }
   external_evidence_.stepped_periods.visit_periods(
       [this](const Period& period) { add_period_and_holdover(period, FailureCause::kServerStep); });
+  for (const auto& entry : external_evidence_.relayed_periods) {
+    entry.second.visit_periods(
+        [&](const Period& period) { add_period_and_holdover(period, entry.first); });
+  }
   mark_false_declarations(std::exchange(false_declaration_periods_, {}));
 }
 
@@ -77,6 +81,10 @@ HostEvidence ContradictionFinder::make_evidence() const {
   HostEvidence evidence{closed_steps_, tenure_tracker_.get_tenures(),
                         declaration_tracker_.get_disproofs(), declaration_tracker_.get_uses()};
   std::erase_if(evidence.uses, std::mem_fn(&RecordedUse::is_disproved));
+  evidence.relay_tags = relay_tracker_.get_own_tags();
+  evidence.contradicted_periods =
+      evidence.relay_tags.empty() ? PeriodsByCause{} : periods_by_cause_;
+  evidence.source_uses = relay_tracker_.get_uses();
   return evidence;
 }
 
@@ -157,6 +165,7 @@ void ContradictionFinder::add_block(const HistoryBlock& block, const Segment& la
                             ? holdover_tracker_.include_recovered_answers(block_period)
                             : Period{last_answer_period_->end, last_answer_period_->end};
   tenure_tracker_.add_period(period);
+  relay_tracker_.add_block(block, period);
   std::ranges::copy(declaration_tracker_.add_block(block, transition, period),
                     std::back_inserter(false_declaration_periods_));
   for (const Period& holdover : holdover_tracker_.get_block_holdovers()) {

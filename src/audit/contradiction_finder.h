@@ -98,6 +98,7 @@ class ContradictionFinder {
   ExternalEvidence external_evidence_;
   SpanDater dater_;
   TenureTracker tenure_tracker_;
+  RelayTracker relay_tracker_;
   CounterChangeTracker counter_change_tracker_;
   HoldoverTracker holdover_tracker_;
   DeclarationTracker declaration_tracker_;

@@ -23,6 +23,8 @@ constexpr auto kCauseLabels = std::to_array<std::pair<std::string_view, std::str
     {"server_step",
      "Time later stepped, on this host or on one with the same servers, so the servers may have "
      "been wrong here."},
+    {"faulty_relay",
+     "The host took its time from relays whose own records later put their time in doubt."},
     {"daemon_start", "The time service had just started."},
     {"daemon_restart", "The time service was stopped and started again."},
     {"daemon_pause", "The time service was paused."},

@@ -21,6 +21,7 @@ enum class FailureCause : std::uint8_t {
   kCounterDiscontinuity,
   kFalseDeclarations,
   kServerStep,
+  kFaultyRelay,
   // Of a wide bound or a missing answer.
   kDaemonStart,
   kDaemonRestart,
@@ -29,7 +30,7 @@ enum class FailureCause : std::uint8_t {
   kWrongServer,
   kDistantServers,
 };
-inline constexpr std::size_t kFailureCauseCount = 16;
+inline constexpr std::size_t kFailureCauseCount = 17;
 
 /// Indexed by FailureCause.
 using FailureCauses = std::bitset<kFailureCauseCount>;

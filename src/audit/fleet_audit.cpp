@@ -42,10 +42,31 @@ std::vector<Result<AuditedHost>> audit_hosts(std::span<const HostDirectories> ho
     results[index] = audit_host(hosts[index], settings, {}, &evidence[index]).map(summarize_report);
   });
   const FleetEvidence fleet_evidence(evidence);
+  RelayEvidence relay_evidence;
+  const auto audit_again = [&](std::size_t index, HostEvidence* new_evidence) {
+    ExternalEvidence external = fleet_evidence.find_external_evidence(evidence[index]);
+    external.relayed_periods = relay_evidence.find_doubted_periods(evidence[index].source_uses);
+    if (!external.is_empty()) {
+      results[index] =
+          audit_host(hosts[index], settings, external, new_evidence).map(summarize_report);
+    }
+  };
+  // The relays come first, because the other hosts' evidence can contradict them too.
+  std::vector<std::pair<std::size_t, HostEvidence>> relays;
+  for (std::size_t index = 0; index < hosts.size(); ++index) {
+    if (!evidence[index].relay_tags.empty()) {
+      relays.emplace_back(index, evidence[index]);
+    }
+  }
+  visit_in_parallel(relays.size(), [&](std::size_t index) {
+    audit_again(relays[index].first, &relays[index].second);
+  });
+  for (const auto& relay : relays) {
+    relay_evidence.add_relay(relay.second);
+  }
   visit_in_parallel(hosts.size(), [&](std::size_t index) {
-    if (const ExternalEvidence external = fleet_evidence.find_external_evidence(evidence[index]);
-        !external.is_empty()) {
-      results[index] = audit_host(hosts[index], settings, external).map(summarize_report);
+    if (evidence[index].relay_tags.empty() || !evidence[index].source_uses.empty()) {
+      audit_again(index, nullptr);
     }
   });
   return results;

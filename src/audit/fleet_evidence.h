@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "audit/declaration_tracker.h"
+#include "audit/relay_evidence.h"
 
 namespace curlew {
 
@@ -52,6 +53,10 @@ struct HostEvidence {
   std::vector<DeclarationDisproof> disproofs;
   /// Only those that it has not disproved.
   std::vector<RecordedUse> uses;
+  /// See RelayTracker. Only a relay has `contradicted_periods`.
+  std::set<std::uint32_t> relay_tags;
+  PeriodsByCause contradicted_periods;
+  std::vector<SourceUse> source_uses;
 };
 
 /// What other histories show about one host.
@@ -61,9 +66,12 @@ struct ExternalEvidence {
   /// Its served times that the steps of other hosts put in doubt.
   PeriodSet stepped_periods;
   std::vector<DeclarationDisproof> disproofs;
+  /// See RelayEvidence::find_doubted_periods().
+  PeriodsByCause relayed_periods;
 
   [[nodiscard]] bool is_empty() const {
-    return freeze_times.empty() && stepped_periods.is_empty() && disproofs.empty();
+    return freeze_times.empty() && stepped_periods.is_empty() && disproofs.empty() &&
+           relayed_periods.empty();
   }
 };
 

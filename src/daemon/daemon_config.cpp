@@ -18,6 +18,7 @@
 #include "daemon/chrony_config.h"
 #include "daemon/config_files.h"
 #include "daemon/healthy_state_config.h"
+#include "host/host_settings.h"
 #include "host/identity/vote_assignment.h"
 #include "host/route_floors_toml.h"
 #include "ntp/key_file.h"
@@ -207,9 +208,11 @@ class ConfigReader {
     read_path(trace_value, config_.trace_file);
     std::ignore = check_result(trace_value, check_trace_extension(config_.trace_file, ""));
     read_chrony_socket(find_path_key(root, "chrony_socket"));
+    config_.is_relay = root.find_key("relay").get_boolean(false);
     config_.poll_interval =
         root.find_key("poll_interval")
-            .get_duration(kMinPollInterval, kMaxPollInterval, config_.poll_interval);
+            .get_duration(kMinPollInterval, kMaxPollInterval,
+                          config_.is_relay ? kRelayPollInterval : config_.poll_interval);
     config_.min_poll_interval = read_optional_duration(root.find_key("min_poll_interval"),
                                                        kMinFastPollInterval, config_.poll_interval);
     config_.dscp = static_cast<std::uint8_t>(root.find_key("dscp").get_integer(0, kMaxDscp));
@@ -226,7 +229,6 @@ class ConfigReader {
     config_.guards.requires_durable_ceiling = root.find_key("durable_ceiling").get_boolean(false);
     read_path(find_path_key(root, "vmclock"), config_.guards.vmclock_path);
     config_.route_floors = read_route_floors(root);
-    config_.is_relay = root.find_key("relay").get_boolean(false);
     config_.tolerance = root.find_key("tolerance").get_duration(1us, 1ms, config_.tolerance);
     config_.log_level =
         static_cast<LogLevel>(root.find_key("log_level").get_choice(kLogLevelNames));

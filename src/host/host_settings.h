@@ -62,6 +62,9 @@ struct ServerSettings {
 /// Requests to a server in one poll interval while faster polls narrow the bound.
 inline constexpr int kDefaultFastPollCount = 8;
 
+/// A relay's bound is a part of each client's, so it polls quickly even when that bound is narrow.
+inline constexpr Duration kRelayPollInterval = std::chrono::milliseconds{125};
+
 struct HostSettings {
   /// From 1 to kMaxServerCount entries.
   std::vector<ServerSettings> servers;

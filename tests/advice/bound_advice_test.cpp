@@ -11,7 +11,8 @@ TEST(BoundAdviceTest, NamesTheSettingsThatTheBestQuorumLacks) {
   std::vector<PathDescription> paths = {
       {"c1", 680us, 15us}, {"a1", 40us, 15us}, {"a2", 40us, 15us}, {"b1", 360us, 15us}, {"b2"}};
   EXPECT_EQ(advise_on_bound(paths, 2),
-            "declare min_delay for b1 (see curlewctl survey), or add 1 nearby server with "
+            "declare min_delay for b1 (see curlewctl survey), or add 1 nearby source (a relay, or "
+            "an NTP or PTP source that shares no antenna with another) with "
             "tolerated_liars = 2, or accept fewer faults with tolerated_liars = 1");
   EXPECT_EQ(advise_on_bound(paths, 1), "");
   paths[3].min_delays = {170us, 170us};
@@ -25,14 +26,26 @@ TEST(BoundAdviceTest, NamesTheSettingsThatTheBestQuorumLacks) {
 
 TEST(BoundAdviceTest, ProposesNoDeclarationForAPathWhoseSlackExceedsTheTarget) {
   const std::vector<PathDescription> paths(3, {"far", 20ms, 1us});
-  EXPECT_EQ(advise_on_bound(paths, 1), "add 2 nearby servers with tolerated_liars = 1");
+  EXPECT_THAT(advise_on_bound(paths, 1),
+              testing::MatchesRegex(R"(add 2 nearby sources \(.*\) with tolerated_liars = 1)"));
 }
 
 TEST(BoundAdviceTest, ProposesNoDeclarationForADeclaredOrSurveyedPath) {
   std::vector<PathDescription> paths{{"a1", 400us, 1us, {120us, 120us}}};
-  EXPECT_EQ(advise_on_bound(paths, 0), "add 1 nearby server with tolerated_liars = 0");
+  EXPECT_THAT(advise_on_bound(paths, 0),
+              testing::MatchesRegex(R"(add 1 nearby source \(.*\) with tolerated_liars = 0)"));
   paths = {{.name = "a1", .min_round_trip = 400us, .is_surveyed = true}};
-  EXPECT_EQ(advise_on_bound(paths, 0), "add 1 nearby server with tolerated_liars = 0");
+  EXPECT_THAT(advise_on_bound(paths, 0),
+              testing::MatchesRegex(R"(add 1 nearby source \(.*\) with tolerated_liars = 0)"));
+}
+
+TEST(BoundAdviceTest, ProposesNoMaxErrorForARelay) {
+  const std::vector<PathDescription> paths{{.name = "r1",
+                                            .min_round_trip = 20us,
+                                            .root_distance = 180us,
+                                            .max_error = 1us,
+                                            .is_relay = true}};
+  EXPECT_THAT(advise_on_bound(paths, 0), testing::StartsWith("narrow the relay's own bound on r1"));
 }
 
 TEST(BoundAdviceTest, CountsOnePathOfEachVote) {

@@ -105,7 +105,7 @@ TEST_F(BoundDiagnosisTest, AdvisesADeclarationOnlyForAPathWithoutASurvey) {
   EXPECT_EQ(compute_route_excess(remote, paths), 0us);
   remote.is_surveyed = true;
   EXPECT_EQ(diagnose().cause, BoundCause::kDistance);
-  EXPECT_THAT(diagnose().remedy, testing::StartsWith("add 1 nearby server"));
+  EXPECT_THAT(diagnose().remedy, testing::StartsWith("add 1 nearby source"));
 }
 
 TEST_F(BoundDiagnosisTest, PathsOfOneVoteCountOnce) {

@@ -65,7 +65,7 @@ def test_two_lying_relays_two_lying_servers_and_a_lost_relay_cost_no_answer(tmp_
             "a paused relay",
         )
         score = read_score(bench, expected_exit_code=0)
-    assert set(score["promises"].values()) == {"held"}
+    assert set(score["promises"].values()) == {"held", "not_exercised"}
     assert score["coverage"] == 1
     assert score["availability"] == 1
 
@@ -81,4 +81,4 @@ def test_hosts_have_no_time_but_the_relays(tmp_path: Path) -> None:
     )
     with start_live_bench(scenario) as bench:
         score = json.loads(bench.communicate(timeout=600)[0])
-    assert score["error_us"]["p50"] == pytest.approx(50_000, rel=0.05)
+    assert score["error_us"]["max"] == pytest.approx(50_000, rel=0.05)

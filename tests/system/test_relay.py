@@ -1,6 +1,7 @@
 """curlew-server --relay beside a real curlewd. The original servers serve the system clock."""
 
 import contextlib
+import json
 import signal
 import socket
 import struct
@@ -10,6 +11,7 @@ import urllib.request
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
 import pytest
 from checked_readers import start_checked_readers
@@ -25,7 +27,7 @@ from ntp_packet import (
     open_server_socket,
     receive_datagram,
 )
-from programs import Process, pause_processes, run_program, start_program, wait_until
+from programs import Process, pause_processes, run_program, start_program, stop_process, wait_until
 from scripted_server import get_addresses, start_scripted_servers
 
 RELAY_STRATUM = 8
@@ -218,6 +220,38 @@ def test_relay_takes_no_time_from_a_relay(keyed_relay: Relay, tmp_path: Path) ->
         wait_until(lambda: "relay = true" in relay.host.run_control("sources").stdout, "the reason")
         assert relay.host.query_json("status")["exchange_count"] == 0
         assert not query_relay(relay.server.port).is_synchronized
+
+
+def test_relay_polls_at_least_four_times_a_second_by_default(keyed_relay: Relay) -> None:
+    sources = keyed_relay.host.query_json("sources")["sources"]
+    assert max(source["poll_interval_ns"] for source in sources) <= 250_000_000
+
+
+def test_fleet_audit_follows_a_later_contradiction_of_the_relay(tmp_path: Path) -> None:
+    with start_scripted_servers(1) as servers:
+        servers[0].offset_ns = -20_000_000
+        with start_relay(tmp_path / "relay", get_addresses(servers)) as relay:
+            relay.host.wait_for_rate()
+            host = make_host(tmp_path / "host", [relay.address])
+            with host.start_daemon() as daemon:
+                host.wait_for_rate()
+                stop_process(daemon, signal.SIGTERM)
+            servers[0].offset_ns = 0
+            wait_until(lambda: relay.host.query_json("status")["contradiction_count"], "the step")
+            relay.host.wait_for_status(status="synchronized")
+            stop_process(relay.daemon, signal.SIGTERM)
+
+    def audit_host(*other_hosts: Host) -> Any:
+        directories = (f"--state-dir={entry.state_directory}" for entry in (host, *other_hosts))
+        result = run_program("curlewctl", "audit", "--tolerance=1ms", "--json", *directories)
+        assert result.returncode == 0, result.stderr
+        return json.loads(result.stdout)
+
+    alone = audit_host()
+    assert alone["contradicted_ns"] == 0 < alone["proved_ns"]
+    in_fleet = audit_host(relay.host)["hosts"][0]
+    assert in_fleet["proved_ns"] == 0 < in_fleet["contradicted_ns"]
+    assert "faulty_relay" in json.dumps(in_fleet)
 
 
 @pytest.mark.parametrize(

@@ -15,13 +15,18 @@ using namespace std::chrono_literals;
 constexpr Duration kMaxServerTerm = 42us;
 /// The error of a server with a hardware reference.
 constexpr Duration kAchievableServerError = 2us;
+/// That of a relay with a priority class, NIC timestamps and declarations.
+constexpr Duration kAchievableRelayError = 25us;
 
 Duration get_server_error(const PathDescription& path) {
-  return std::min(path.root_distance.value_or(0us), path.max_error.value_or(Duration::max()));
+  const Duration root_distance = path.root_distance.value_or(0us);
+  return path.is_relay ? root_distance
+                       : std::min(root_distance, path.max_error.value_or(Duration::max()));
 }
 
 Duration get_achievable_error(const PathDescription& path) {
-  return std::min(get_server_error(path), kAchievableServerError);
+  return std::min(get_server_error(path),
+                  path.is_relay ? kAchievableRelayError : kAchievableServerError);
 }
 
 /// Returns the one-way delay that stays in the bound once the path is declared.
@@ -39,6 +44,7 @@ bool is_sufficient(const PathDescription& path) { return get_server_term(path) <
 std::string advise_on_settings(std::span<const PathDescription> paths) {
   std::vector<std::string_view> undeclared_names;
   std::vector<std::string_view> imprecise_names;
+  std::vector<std::string_view> relay_names;
   for (const PathDescription& path : paths) {
     if (is_sufficient(path)) {
       continue;
@@ -46,7 +52,7 @@ std::string advise_on_settings(std::span<const PathDescription> paths) {
     const bool needs_max_error =
         get_achievable_delay(path) + get_server_error(path) > kMaxServerTerm;
     if (needs_max_error) {
-      imprecise_names.push_back(path.name);
+      (path.is_relay ? relay_names : imprecise_names).push_back(path.name);
     }
     if (!needs_max_error ||
         path.get_undeclared_delay() + get_achievable_error(path) > kMaxServerTerm) {
@@ -55,6 +61,7 @@ std::string advise_on_settings(std::span<const PathDescription> paths) {
   }
   std::ranges::sort(undeclared_names);
   std::ranges::sort(imprecise_names);
+  std::ranges::sort(relay_names);
   std::vector<std::string> steps;
   if (!undeclared_names.empty()) {
     steps.push_back(fmt::format("declare min_delay for {} (see curlewctl survey)",
@@ -63,6 +70,10 @@ std::string advise_on_settings(std::span<const PathDescription> paths) {
   if (!imprecise_names.empty()) {
     steps.push_back(fmt::format("set max_error or lower the root distance for {}",
                                 fmt::join(imprecise_names, ", ")));
+  }
+  if (!relay_names.empty()) {
+    steps.push_back(fmt::format("narrow the relay's own bound on {} (run curlewctl status there)",
+                                fmt::join(relay_names, ", ")));
   }
   return fmt::to_string(fmt::join(steps, " and "));
 }
@@ -103,8 +114,9 @@ std::string advise_on_bound(std::vector<PathDescription> paths, std::size_t tole
     options.push_back(advise_on_settings(std::span(paths).first(quorum)));
   }
   const std::size_t missing_count = quorum - sufficient_count;
-  options.push_back(fmt::format("add {} nearby server{} with tolerated_liars = {}", missing_count,
-                                missing_count == 1 ? "" : "s", tolerated_liar_count));
+  options.push_back(fmt::format("add {} nearby source{} ({}) with tolerated_liars = {}",
+                                missing_count, missing_count == 1 ? "" : "s", kNearbySourceKinds,
+                                tolerated_liar_count));
   if (sufficient_count != 0) {
     options.push_back(
         fmt::format("accept fewer faults with tolerated_liars = {}", sufficient_count - 1));

@@ -2,11 +2,16 @@
 
 #include <cstddef>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "apps/curlewctl/advice/path_description.h"
 
 namespace curlew {
+
+/// A second source on one antenna is no second vote; see docs/proving-50us.md.
+inline constexpr std::string_view kNearbySourceKinds =
+    "a relay, or an NTP or PTP source that shares no antenna with another";
 
 /// The slack of a declaration, 6% of a path's delay by default, is about that delay over this.
 inline constexpr std::int64_t kDeclarationSlackDivisor = 16;

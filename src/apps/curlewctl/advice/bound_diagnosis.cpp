@@ -94,7 +94,8 @@ std::pair<std::string, std::string> explain_cause(BoundCause cause, Duration siz
     case BoundCause::kDistance:
       return {fmt::format("{} of the one-way delay to {} is undeclared", format_microseconds(size),
                           name),
-              settings_advice.empty() ? "add a nearby server" : settings_advice};
+              settings_advice.empty() ? fmt::format("add a nearby source ({})", kNearbySourceKinds)
+                                      : settings_advice};
     case BoundCause::kHostLatency:
       return {fmt::format("every path, even the shortest, has {} each way that no survey can prove",
                           format_microseconds(size)),
@@ -102,11 +103,14 @@ std::pair<std::string, std::string> explain_cause(BoundCause cause, Duration siz
               "deep idle "
               "states, or survey with --max-asymmetry"};
     case BoundCause::kServerError:
-      return {fmt::format("{} may be wrong by {}", name,
-                          format_microseconds(path.root_distance.value_or(size))),
-              fmt::format("improve the reference of {}, or state a smaller max_error if it is "
-                          "better than that",
-                          name)};
+      return {
+          fmt::format("{} may be wrong by {}", name,
+                      format_microseconds(path.root_distance.value_or(size))),
+          path.is_relay
+              ? fmt::format("narrow the relay's own bound; run curlewctl status on {}", name)
+              : fmt::format("improve the reference of {}, or state a smaller max_error if it is "
+                            "better than that",
+                            name)};
     case BoundCause::kLongerRoute:
       return {
           fmt::format("the round trip to {} is {} longer than {}", name,

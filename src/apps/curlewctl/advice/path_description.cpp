@@ -4,6 +4,8 @@
 #include <set>
 #include <utility>
 
+#include "ntp/relay_identity.h"
+
 namespace curlew {
 
 Duration PathDescription::get_undeclared_delay() const {
@@ -35,7 +37,8 @@ std::vector<PathDescription> describe_paths(const HostStatus& status) {
          .half_width = is_voting ? get_half_width(source) : std::nullopt,
          .forward_queueing = source.forward_queueing,
          .reverse_queueing = source.reverse_queueing,
-         .route_increase = source.route_increase});
+         .route_increase = source.route_increase,
+         .is_relay = decode_relay_identity(server.stratum, server.reference_id).has_value()});
   }
   return paths;
 }

@@ -28,6 +28,8 @@ struct PathDescription {
   Duration forward_queueing{};
   Duration reverse_queueing{};
   Duration route_increase{};
+  /// No `max_error` applies to a relay.
+  bool is_relay = false;
 
   [[nodiscard]] bool is_declared() const { return is_surveyed || min_delays != MinDelays{}; }
 

@@ -46,6 +46,9 @@ Result<HealthyState> propose_healthy_state(std::span<const AdvertisedError> repl
       .stratum = first.stratum,
       .reference_id = first.stratum == 1 ? std::optional{first.reference_id} : std::nullopt};
   for (const AdvertisedError& reply : replies) {
+    if (reply.is_relay) {
+      return make_failure("it is a relay, to which max_error never applies; remove that key");
+    }
     if (reply.is_fed_by_curlew || reply.is_local_reference) {
       return make_failure("it has no reference but its own clock or a Curlew host");
     }
