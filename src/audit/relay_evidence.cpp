@@ -9,6 +9,7 @@
 #include "client/relay_state.h"
 #include "estimator/bound/fault_model.h"
 #include "host/counter_identification.h"
+#include "host/identity/server_identity.h"
 #include "ntp/relay_identity.h"
 
 namespace curlew {
@@ -128,7 +129,10 @@ void RelayEvidence::add_relay(const HostEvidence& relay) {
   }
   for (const ServerStep& step : relay.steps) {
     for (const std::string& address : step.servers.addresses) {
-      steps_by_address_[address].add_period(step.doubted_period);
+      // Each host has a hardware clock of its own at such a path.
+      if (!is_device_address(address)) {
+        steps_by_address_[address].add_period(step.doubted_period);
+      }
     }
   }
 }

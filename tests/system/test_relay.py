@@ -242,12 +242,12 @@ def test_fleet_audit_follows_a_later_contradiction_of_the_relay(tmp_path: Path) 
             stop_process(relay.daemon, signal.SIGTERM)
 
     def audit_host(*other_hosts: Host) -> Any:
-        directories = (f"--state-dir={entry.state_directory}" for entry in (host, *other_hosts))
+        directories = (entry.state_directory for entry in (host, *other_hosts))
         result = run_program("curlewctl", "audit", "--tolerance=1ms", "--json", *directories)
         assert result.returncode == 0, result.stderr
         return json.loads(result.stdout)
 
-    alone = audit_host()
+    alone = audit_host()["hosts"][0]
     assert alone["contradicted_ns"] == 0 < alone["proved_ns"]
     in_fleet = audit_host(relay.host)["hosts"][0]
     assert in_fleet["proved_ns"] == 0 < in_fleet["contradicted_ns"]
