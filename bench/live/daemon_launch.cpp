@@ -7,6 +7,7 @@
 #include <iomanip>
 #include <sstream>
 
+#include "bench/emulation/ptp_tunnel.h"
 #include "common/duration_text.h"
 #include "host/route_floors_toml.h"
 
@@ -37,11 +38,22 @@ std::string format_configuration(const sim::Scenario& scenario,
   text << format_route_floors(scenario.route_floors);
   text << "relay = " << std::boolalpha << scenario.is_relay_fleet() << '\n';
   for (const ServerAddress& server : environment.servers) {
-    text << "[[server]]\nname = " << std::quoted(server.name)
-         << "\naddress = " << std::quoted(server.address.to_string()) << '\n';
-    if (const std::string& group = scenario.servers[server.server_index].group; !group.empty()) {
-      text << "group = " << std::quoted(group) << '\n';
+    text << "[[server]]\nname = " << std::quoted(server.name) << '\n';
+    const sim::Server& source = scenario.servers[server.server_index];
+    if (!source.group.empty()) {
+      text << "group = " << std::quoted(source.group) << '\n';
     }
+    if (source.max_error) {
+      write_duration("max_error", *source.max_error);
+    }
+    if (source.kind == sim::SourceKind::kPhc) {
+      const std::filesystem::path path = make_tunnel_path(server.address);
+      text << "phc = " << path << "\nptp4l_socket = " << path << '\n';
+      continue;
+    }
+    text << "address = " << std::quoted(server.address.to_string())
+         << "\nprotocol = " << std::quoted(source.kind == sim::SourceKind::kPtp ? "ptp" : "ntp")
+         << '\n';
     write_duration("min_forward_delay", server.min_delays.forward);
     write_duration("min_reverse_delay", server.min_delays.reverse);
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "bench/live/network_emulator.h"
+#include "bench/live/ptp_emulator.h"
 #include "bench/score/tally_data.h"
 #include "bench/sim/scenario_file.h"
 
@@ -13,10 +14,10 @@ namespace {
 /// the lag of a restart of 1,000 hosts far below a second.
 constexpr std::size_t kMaxHostThreadCount = 64;
 
-bool is_polled_over_network(const sim::Scenario& scenario, const sim::Server& server) {
+bool is_polled(const sim::Scenario& scenario, const sim::Server& server) {
   for (std::size_t index = 0; index < scenario.sites.size(); ++index) {
     if (scenario.sites[index].host_count > 0 && server.serves_site(index)) {
-      return !server.needs_max_error();
+      return true;
     }
   }
   return false;
@@ -90,14 +91,18 @@ Result<> Fleet::start_network(const ShardLayout& layout, const InterfaceFactory&
   const sim::Scenario& scenario = context_.plan.scenario;
   interfaces_.resize(scenario.servers.size());
   for (std::size_t index = 0; index < scenario.servers.size(); ++index) {
-    if (!is_polled_over_network(scenario, scenario.servers[index])) {
+    if (!is_polled(scenario, scenario.servers[index])) {
+      continue;
+    }
+    CURLEW_ASSIGN_OR_RETURN(interfaces_[index], open_interface(index));
+    if (scenario.servers[index].needs_max_error()) {
+      threads_.push_back(start_ptp_emulator(context_, index, *interfaces_[index]));
       continue;
     }
     ServerEndpoint& endpoint = endpoints_.emplace_back(layout, index);
     if (layout.get_server_shard(index) == layout.get_own_index()) {
       start_task(make_server_task(context_, endpoint, describe_server(index)));
     }
-    CURLEW_ASSIGN_OR_RETURN(interfaces_[index], open_interface(index));
     CURLEW_ASSIGN_OR_RETURN(threads_.emplace_back(),
                             start_network_emulator(context_, endpoint, *interfaces_[index]));
   }

@@ -98,7 +98,7 @@ class Fleet {
   ScratchDirectory disk_directory_;
   ScratchDirectory memory_directory_;
   std::deque<ServerEndpoint> endpoints_;
-  /// By server index. Null for a source without a network emulator.
+  /// By server index. Null for a source that no host polls.
   std::vector<std::unique_ptr<HostInterface>> interfaces_;
   std::vector<std::jthread> threads_;
 };

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "bench/console/progress_display.h"
+#include "bench/emulation/ptp_tunnel.h"
 #include "bench/live/beacon_exchange.h"
 #include "bench/live/live_host.h"
 #include "bench/live/machine_limits.h"
@@ -46,8 +47,10 @@ void configure_warmup_host(const sim::Scenario& scenario, const HandOver& hand_o
       scenario.get_server_indexes(scenario.get_site_index(host_index));
   for (std::size_t index = 0; index < server_indexes.size(); ++index) {
     ServerSettings& server = settings.servers[index];
+    const SocketAddress address =
+        hand_over.server_sockets[server_indexes[index]].get_local_address();
     server.address =
-        hand_over.server_sockets[server_indexes[index]].get_local_address().to_string();
+        server.kind == SourceKind::kPhc ? make_tunnel_path(address).string() : address.to_string();
     server.lookup = {{server.address}};
   }
 }
@@ -128,7 +131,7 @@ Result<std::optional<RelayHandOver>> prepare_relays(const sim::Scenario& scenari
 Result<> start_daemons(Fleet& fleet, const ShardLayout& layout, HandOver& hand_over) {
   RunContext& context = fleet.get_context();
   CURLEW_RETURN_IF_ERROR(fleet.start_network(layout, [&](std::size_t index) {
-    return make_tunnel_interface(context.plan, hand_over.machines,
+    return make_tunnel_interface(context.plan, hand_over.machines, index,
                                  std::move(hand_over.server_sockets[index]));
   }));
   fleet.start_hosts([&](std::size_t host_index, HostEnvironment environment) {

@@ -12,8 +12,14 @@ namespace {
 
 class TunnelInterface final : public HostInterface {
  public:
-  TunnelInterface(const RunPlan& plan, const HostMachines& machines, UdpSocket socket)
-      : plan_(plan), true_clock_(plan.scenario), machines_(machines), socket_(std::move(socket)) {}
+  TunnelInterface(const RunPlan& plan, const HostMachines& machines, std::size_t server_index,
+                  UdpSocket socket)
+      : plan_(plan),
+        true_clock_(plan.scenario),
+        machines_(machines),
+        socket_(std::move(socket)),
+        uses_nic_(plan.scenario.hardware_timestamps &&
+                  !plan.scenario.servers[server_index].needs_max_error()) {}
 
   [[nodiscard]] std::span<const UdpSocket> get_sockets() const override { return {&socket_, 1}; }
 
@@ -62,7 +68,7 @@ class TunnelInterface final : public HostInterface {
   ExchangeCounters find_counters(const HostReply& reply, const BootCounter& counter) {
     const HostInstant send{reply.departure_time, counter.get_ticks(reply.departure_time)};
     const HostInstant receive{reply.arrival_time, counter.get_ticks(reply.arrival_time)};
-    if (!plan_.scenario.hardware_timestamps) {
+    if (!uses_nic_) {
       return {send.counter, receive.counter};
     }
     NicTimestamper& nic =
@@ -80,6 +86,8 @@ class TunnelInterface final : public HostInterface {
   sim::TrueClock true_clock_;
   const HostMachines& machines_;
   UdpSocket socket_;
+  /// As in the simulator, a host stamps PTP messages in software.
+  bool uses_nic_;
   Bytes datagram_;
   /// By host index.
   std::unordered_map<std::size_t, NicTimestamper> nics_;
@@ -94,8 +102,8 @@ Result<UdpSocket> open_tunnel_socket() {
 
 std::unique_ptr<HostInterface> make_tunnel_interface(const RunPlan& plan,
                                                      const HostMachines& machines,
-                                                     UdpSocket socket) {
-  return std::make_unique<TunnelInterface>(plan, machines, std::move(socket));
+                                                     std::size_t server_index, UdpSocket socket) {
+  return std::make_unique<TunnelInterface>(plan, machines, server_index, std::move(socket));
 }
 
 }  // namespace curlew

@@ -15,6 +15,7 @@ namespace curlew {
 /// references must outlive it.
 [[nodiscard]] std::unique_ptr<HostInterface> make_tunnel_interface(const RunPlan& plan,
                                                                    const HostMachines& machines,
+                                                                   std::size_t server_index,
                                                                    UdpSocket socket);
 
 }  // namespace curlew

@@ -82,3 +82,41 @@ def test_hosts_have_no_time_but_the_relays(tmp_path: Path) -> None:
     with start_live_bench(scenario) as bench:
         score = json.loads(bench.communicate(timeout=600)[0])
     assert score["error_us"]["max"] == pytest.approx(50_000, rel=0.05)
+
+
+PTP_SOURCES = [
+    *(f'name = "far{index}", site = "b"' for index in range(3)),
+    'name = "near", site = "a", fine_root_distance = true',
+    'name = "grandmaster", site = "a", kind = "ptp", max_error = "2us"',
+    'name = "nic", site = "a", kind = "phc", max_error = "2us"',
+]
+
+
+def test_ptp_server_and_hardware_clock_complete_a_quorum_behind_a_cut(tmp_path: Path) -> None:
+    scenario = write_site_scenario(
+        tmp_path, PTP_SOURCES, 20, (0, 'kind = "loss", probability = 1, links = "remote"')
+    )
+    with start_live_bench(scenario) as bench:
+        score = read_score(bench, expected_exit_code=0)
+    assert score["coverage"] == score["availability"] == 1
+    # The remote servers prove 200 us at best.
+    assert score["bound_us"]["p99"] < 100
+
+
+def test_wrong_unlocked_and_silent_ptp_sources_give_no_wrong_answer(tmp_path: Path) -> None:
+    both = 'servers = ["grandmaster", "nic"]'
+    scenario = write_site_scenario(
+        tmp_path,
+        PTP_SOURCES,
+        30,
+        (0, f'kind = "server_error", step = "37s", duration = "6s", {both}'),
+        (6, f'kind = "source_unlock", step = "300us", duration = "16s", {both}'),
+        (23, f'kind = "server_outage", duration = "3s", {both}'),
+        (10, 'kind = "restart", mode = "reboot", duration = "1s", hosts = [0, 0]'),
+        (10, 'kind = "pause", duration = "5s", hosts = [1, 1]'),
+    )
+    with start_live_bench(scenario) as bench:
+        score = read_score(bench, expected_exit_code=0)
+    assert score["promises"]["liars"] == "held"
+    assert score["coverage"] == 1
+    assert score["availability"] > 0.99

@@ -1,5 +1,6 @@
 #include "bench/emulation/counter_table.h"
 #include "bench/emulation/fault_injection.h"
+#include "bench/emulation/ptp_tunnel.h"
 #include "bench/emulation/tunnel_transport.h"
 #include "cli/command.h"
 #include "daemon/run_daemon.h"
@@ -44,11 +45,22 @@ class EmulatedPlatform final : public DaemonPlatform {
     if (!options_.tunnel_host_index) {
       return DaemonPlatform::open_transport(server_address, clocks, options);
     }
-    return open_tunnel_transport(server_address, clocks,
-                                 static_cast<std::uint32_t>(*options_.tunnel_host_index));
+    return options.kind == SourceKind::kNtp
+               ? open_tunnel_transport(server_address, clocks, get_host_index())
+               : open_ptp_tunnel(server_address, options, clocks, get_host_index());
+  }
+
+  std::unique_ptr<HardwareClock> open_hardware_clock(const PhcPaths& paths,
+                                                     const TransportClocks& clocks) override {
+    return options_.tunnel_host_index ? open_tunnel_clock(paths.device, clocks, get_host_index())
+                                      : DaemonPlatform::open_hardware_clock(paths, clocks);
   }
 
  private:
+  [[nodiscard]] std::uint32_t get_host_index() const {
+    return static_cast<std::uint32_t>(options_.tunnel_host_index.value_or(0));
+  }
+
   const EmulationOptions& options_;
   std::optional<FaultFile> fault_file_;
 };
