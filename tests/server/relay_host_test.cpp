@@ -1,5 +1,7 @@
 // A Host as a relay's daemon, and as a client of relays.
 
+#include <random>
+
 #include "host/world/host_fixture.h"
 #include "ntp/relay_identity.h"
 #include "server/relay_reading.h"
@@ -184,6 +186,35 @@ TEST_F(RelayClientTest, MaxErrorDoesNotApplyToARelay) {
   synchronize_host();
   EXPECT_GE(read_clock().get_bound_ns(), 300'000);
   EXPECT_TRUE(undeclared_bound);
+}
+
+// A relay's time moves inside its interval, and jumps back when a new proof narrows that.
+TEST_F(RelayClientTest, MovingIntervalsOfHonestRelaysWidenNoLaterInterval) {
+  serve_from_relays(false);
+  const auto set_intervals = [this](const auto& draw_error) {
+    for (TestServer& server : servers) {
+      server.server_error = draw_error();
+      server.root_distance = std::chrono::abs(server.server_error) + 20us;
+    }
+  };
+  set_intervals([] { return 0us; });
+  synchronize_host();
+  run_for(5min);
+  const auto read_width_ns = [this] {
+    const Reading reading = read_clock();
+    return reading.latest_ns - reading.earliest_ns;
+  };
+  const std::int64_t steady_width_ns = read_width_ns();
+  std::mt19937 random(1);
+  for (int round = 0; round < 20; ++round) {
+    set_intervals([&] { return 1us * std::uniform_int_distribution(-300, 300)(random); });
+    run_for(1s * (1 + random() % 20));
+    set_intervals([] { return 0us; });
+    run_for(5s);
+    ASSERT_LT(read_width_ns(), steady_width_ns + 15'000) << round;
+  }
+  EXPECT_EQ(unanswered_probe_count, 0);
+  EXPECT_TRUE(alarms.empty()) << alarms.front().message;
 }
 
 TEST_F(RelayClientTest, DeclaredRelaysAreSilentInTheUndeclaredBoundAlsoAfterARestart) {

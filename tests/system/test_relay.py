@@ -254,6 +254,13 @@ def test_fleet_audit_follows_a_later_contradiction_of_the_relay(tmp_path: Path) 
     assert "faulty_relay" in json.dumps(in_fleet)
 
 
+def test_survey_proposes_no_max_error_for_a_relay(keyed_relay: Relay, tmp_path: Path) -> None:
+    config_path = tmp_path / "draft.toml"
+    config_path.write_text(f'[[server]]\naddress = "{keyed_relay.address}"\nmax_error = "1us"\n')
+    result = run_program("curlewctl", "survey", "--duration=10s", config_path)
+    assert "max_error never applies" in result.stdout + result.stderr
+
+
 @pytest.mark.parametrize(
     ("arguments", "expected_message"),
     [

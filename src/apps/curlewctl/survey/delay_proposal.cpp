@@ -148,6 +148,7 @@ std::vector<PathSurvey> summarize_paths(std::span<const SurveyExchange> exchange
     ++path.exchange_count;
     path.min_round_trip = std::min(path.min_round_trip, exchange.get_round_trip());
     path.min_root_distance = std::min(path.min_root_distance, exchange.root_distance);
+    path.is_relay = exchange.advertised_error && exchange.advertised_error->is_relay;
   }
   return paths;
 }

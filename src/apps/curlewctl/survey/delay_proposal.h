@@ -42,6 +42,7 @@ struct PathSurvey {
   /// Whether a proposed delay may include a queue that never emptied. It is then unsafe.
   bool has_standing_forward_queue = false;
   bool has_standing_reverse_queue = false;
+  bool is_relay = false;
 };
 
 /// Returns the answering path with the least round trip. `paths` must have one.

@@ -195,7 +195,8 @@ void diagnose_prediction(const DaemonConfig& config, const EstimatorSettings& se
                        .is_surveyed = report.errors[index].empty(),
                        .half_width = predicted.half_width,
                        .forward_queueing = predicted.forward_queueing,
-                       .reverse_queueing = predicted.reverse_queueing});
+                       .reverse_queueing = predicted.reverse_queueing,
+                       .is_relay = path.is_relay});
     }
   }
   const std::size_t liar_count = settings.get_liar_count();
