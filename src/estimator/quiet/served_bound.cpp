@@ -8,6 +8,8 @@ namespace {
 /// The next update usually comes within this time.
 constexpr double kUpdateIntervalS = 1.2;
 constexpr double kMaxErrorUs = 1000;
+/// A farther proved end would make select_served_time() move the time off the estimate.
+constexpr double kMaxProvedErrorUs = 950;
 /// An end is served at least this many margins away, up to kMaxPaddedErrorUs, because the
 /// difference covers a violation of the assumption. The rest of 1 ms outlasts a daemon's restart.
 constexpr double kPaddedMarginCount = 3;
@@ -25,7 +27,8 @@ std::optional<Bound> select_served_bound(const Estimate& estimate, const OffsetL
   const Bound& proved = estimate.proved_bound;
   const Pair proved_errors_us{to_microseconds(proved.latest - estimate.time),
                               to_microseconds(estimate.time - proved.earliest)};
-  const double max_proved_error_us = kMaxErrorUs - get_next_growth_us(estimate, proved);
+  const double max_proved_error_us =
+      std::min(kMaxProvedErrorUs, kMaxErrorUs - get_next_growth_us(estimate, proved));
   if (std::ranges::max(proved_errors_us) <= max_proved_error_us) {
     return proved;
   }
