@@ -105,12 +105,11 @@ void RefinedGrader::grade_answers(const PendingAnswers& answers, const RefinedLi
     bool is_failed = false;
     const auto check_side = [&](const ProofChord& chord, int sign, double outward_ns,
                                 double inward_ns, double min_served_ns) {
-      const auto [min_ns, max_ns] =
-          std::minmax({chord.evaluate_limit(answers.begin_counter) - sign * first_ns,
-                       chord.evaluate_limit(answers.end_counter) - sign * last_ns});
-      is_passed &= static_cast<double>(max_ns) + chord.curvature * ticks * ticks / 4 + outward_ns <=
-                   tolerance_ns;
-      is_failed |= std::min(static_cast<double>(min_ns) - inward_ns, min_served_ns) > tolerance_ns;
+      const auto [min_ns, max_ns] = std::minmax(
+          {sign * subtract_times(sign * chord.evaluate_limit(answers.begin_counter), first_ns),
+           sign * subtract_times(sign * chord.evaluate_limit(answers.end_counter), last_ns)});
+      is_passed &= max_ns + chord.curvature * ticks * ticks / 4 + outward_ns <= tolerance_ns;
+      is_failed |= std::min(min_ns - inward_ns, min_served_ns) > tolerance_ns;
     };
     check_side(*limits.lower, -1, served.max_lead_ns, served.max_lag_ns, served.min_lower_ns);
     check_side(*limits.upper, 1, served.max_lag_ns, served.max_lead_ns, served.min_upper_ns);
@@ -152,21 +151,22 @@ void RefinedGrader::grade_linear_answers(const PendingAnswers& answers,
   const auto add_side = [&](const std::optional<ProofChord>& chord, std::int64_t Reading::*end,
                             int sign) {
     const auto get_excess_ns = [&](std::int64_t limit_ns, const Reading& reading) {
-      return subtract_times(limit_ns, sign * reading.time_ns) - tolerance_ns;
+      return sign * subtract_times(limit_ns, reading.time_ns) - tolerance_ns;
     };
     const FractionRange failed =
-        chord ? find_positive_range(get_excess_ns(chord->evaluate_limit(first.counter), first),
-                                    get_excess_ns(chord->evaluate_limit(last.counter), last),
-                                    chord->curvature * ticks * ticks)
-              : FractionRange{0, 1};
+        chord
+            ? find_positive_range(get_excess_ns(sign * chord->evaluate_limit(first.counter), first),
+                                  get_excess_ns(sign * chord->evaluate_limit(last.counter), last),
+                                  chord->curvature * ticks * ticks)
+            : FractionRange{0, 1};
     if (failed.is_empty()) {
       return;
     }
     // The served end is convex, so it is below its own chord.
-    const FractionRange passed =
-        first.route_compensated ? FractionRange{}
-                                : find_positive_range(-get_excess_ns(sign * first.*end, first),
-                                                      -get_excess_ns(sign * last.*end, last), 0);
+    const FractionRange passed = first.route_compensated
+                                     ? FractionRange{}
+                                     : find_positive_range(-get_excess_ns(first.*end, first),
+                                                           -get_excess_ns(last.*end, last), 0);
     if (passed.is_empty()) {
       failures[failure_count++] = failed;
     } else {

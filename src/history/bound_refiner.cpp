@@ -35,10 +35,12 @@ ProvedInterval evaluate_proof(const Segment& segment, const WideExtension& exten
 
 /// Before version 5, only an answer without a carried end is a proof.
 WideExtension get_proof_extension(const Segment& segment) {
-  if (segment.curvature == 0) {
+  WideExtension extension = WideExtension::decode_flags(segment.flags);
+  // No writer produces these values, which could overflow.
+  constexpr std::uint64_t kFieldLimit = std::uint64_t{1} << 52;
+  if (segment.curvature == 0 || std::max(segment.curvature, extension.margin_ns) >= kFieldLimit) {
     return {};
   }
-  WideExtension extension = WideExtension::decode_flags(segment.flags);
   if ((segment.flags & WideExtension::kFlagMask) == 0 &&
       (segment.flags & kRouteCompensatedFlag) == 0 && answers_at_start(segment)) {
     extension.span_ticks = std::min(segment.span_ticks, kMaxSpanTicks);
