@@ -17,6 +17,7 @@ SHARE_COLUMNS = {
     "Recorded (%)": "recorded_within_target",
     "Bound within 50 us (%)": "bound_within_target",
     "Proved (%)": "proved_within_target",
+    "Refined (%)": "refined_within_target",
     "Bound within 100 us (%)": "bound_within_100us",
     "Worst coverage (%)": "worst_host_coverage",
 }

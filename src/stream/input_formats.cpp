@@ -85,7 +85,7 @@ OpenedReader open_detected_format(InputFile file, ReaderContext& context) {
         "{}: byte 0: expected a stamp file, a capture or CSV; npy is only an output format",
         file.get_path());
   }
-  CURLEW_ASSIGN_OR_RETURN(HostHistory* const history, find_stamp_history(file.get_path(), context));
+  const Result<HostHistory*> history = find_stamp_history(file.get_path(), context);
   constexpr stamp_format::FileHeader kHeader;
   const std::string expected_prefix(reinterpret_cast<const char*>(&kHeader),
                                     offsetof(stamp_format::FileHeader, checksum));
@@ -93,8 +93,11 @@ OpenedReader open_detected_format(InputFile file, ReaderContext& context) {
       expected_prefix.starts_with(prefix) ? open_block_stamps : open_record_stamps;
   OpenedReader reader = (first_byte == kHeader.magic[0] ? open_stamp_file : open_csv_stamps)(
       std::move(file), context);
-  if (reader && history != nullptr) {
-    (*reader)->set_history(*history);
+  if (reader && !history) {
+    // Beside captures, each stamp file needs some --state-dir, even if it has no history.
+    (*reader)->get_summary().warnings.push_back(history.error().message);
+  } else if (reader && *history != nullptr) {
+    (*reader)->set_history(**history);
   }
   return reader;
 }

@@ -115,7 +115,8 @@ def test_stamps_that_the_history_lacks_keep_their_intervals(recording: Recording
     assert (result.returncode, row in result.stdout) == (0, True)
     assert "1 of 1 stamps keep their served intervals" in result.stderr
     result = run_program("curlewctl", "merge", f"{state_option}-missing", "-", input=text)
-    assert (result.returncode, "cannot find the history" in result.stderr) == (2, True)
+    assert (result.returncode, row in result.stdout) == (0, True)
+    assert "cannot find the history" in result.stderr
 
 
 def test_audit_judges_the_bounds_that_the_user_selects(recording: Recording) -> None:
