@@ -1,44 +1,61 @@
 #include "estimator/bound/bound_history.h"
 
 #include <algorithm>
-#include <span>
+#include <limits>
+#include <ranges>
 
 namespace curlew {
 namespace {
 
-/// The best span for a bound of width w is sqrt(2 w / rate change limit): 38 s for 70 us and 141 s
-/// for 1 ms. The entries cover that range, at a spacing that is no multiple of a poll interval.
-constexpr Duration kMaxEntrySpacing = std::chrono::seconds{13};
-
-/// The spacing starts here and grows with age, so the first round of replies is an entry.
-constexpr Duration kMinEntrySpacing = std::chrono::milliseconds{20};
+/// Returns the mean drift from `earlier` to `later`, plus the most that it can rise by `later`.
+/// With a `sign` of -1, it returns the same for the negated drift.
+double get_slope(const auto& earlier, const auto& later, int sign,
+                 const DriftIntegrator& integrator) {
+  const Duration span = later.counter - earlier.counter;
+  const double seconds = to_seconds(span);
+  return sign * to_nanoseconds(later.time - earlier.time - span) / seconds +
+         integrator.get_max_drift_change(seconds / 2);
+}
 
 }  // namespace
 
-void BoundHistory::add_bound(CounterTime counter, const TimeInterval& bound) {
-  if (added_count_ == 0) {
-    first_counter_ = counter;
-  } else if (counter < next_entry_counter_) {
-    return;
-  }
-  entries_[added_count_++ % kCapacity] = {counter, bound};
-  next_entry_counter_ =
-      counter + std::clamp(counter - first_counter_, kMinEntrySpacing, kMaxEntrySpacing);
+void BoundHistory::add_bound(const TimeInterval& bound, const DriftIntegrator& integrator) {
+  const auto add_point = [&](std::vector<Point>& hull, const Point& point, int sign) {
+    if (!hull.empty() && hull.back().counter == point.counter) {
+      return;
+    }
+    while (hull.size() >= 2 && get_slope(hull[hull.size() - 2], point, sign, integrator) <=
+                                   get_slope(hull.back(), point, sign, integrator)) {
+      hull.pop_back();
+    }
+    hull.push_back(point);
+  };
+  add_point(hulls_.low, {integrator.get_counter(), bound.low}, 1);
+  add_point(hulls_.high, {integrator.get_counter(), bound.high}, -1);
 }
 
-DriftInterval BoundHistory::measure_drift(const TimeInterval& bound, DriftInterval drift,
+DriftInterval BoundHistory::measure_drift(const TimeInterval& bound,
                                           const DriftIntegrator& integrator) const {
-  for (const Entry& entry : std::span(entries_).first(std::min(added_count_, kCapacity))) {
-    const Duration span = integrator.get_counter() - entry.counter;
-    if (span < kMinEntrySpacing) {
-      continue;
+  const auto find_min_slope = [&](const std::vector<Point>& hull, const Point& end, int sign) {
+    const auto get_slope_from = [&](std::size_t index) {
+      return get_slope(hull[index], end, sign, integrator);
+    };
+    const std::size_t count = hull.size() - (!hull.empty() && hull.back().counter == end.counter);
+    if (count == 0) {
+      return std::numeric_limits<double>::infinity();
     }
-    const Interval<double> gain_ns{to_nanoseconds(bound.low - entry.bound.high - span),
-                                   to_nanoseconds(bound.high - entry.bound.low - span)};
-    drift = drift.intersect_with(
-        integrator.infer_drift(gain_ns, entry.counter, integrator.get_counter()));
-  }
-  return drift;
+    // The slopes from a convex hull fall up to the tangent point, and then rise.
+    const auto indexes = std::views::iota(std::size_t{0}, count - 1);
+    return get_slope_from(std::ranges::partition_point(indexes,
+                                                       [&](std::size_t index) {
+                                                         return get_slope_from(index + 1) <
+                                                                get_slope_from(index);
+                                                       }) -
+                          indexes.begin());
+  };
+  const CounterTime now = integrator.get_counter();
+  return integrator.get_drift().intersect_with({-find_min_slope(hulls_.high, {now, bound.low}, -1),
+                                                find_min_slope(hulls_.low, {now, bound.high}, 1)});
 }
 
 }  // namespace curlew

@@ -1,36 +1,32 @@
 #pragma once
 
-#include <array>
-#include <cstddef>
+#include <vector>
 
 #include "estimator/bound/drift_integrator.h"
 
 namespace curlew {
 
-/// Recent voted bounds. True time passed through all of them, which limits the drift.
+/// The voted bounds of the window. True time passed through all of them, which limits the drift.
 class BoundHistory {
  public:
-  /// `counter` never decreases.
-  void add_bound(CounterTime counter, const TimeInterval& bound);
+  /// `bound` is valid at the integrator's counter value, which never decreases.
+  void add_bound(const TimeInterval& bound, const DriftIntegrator& integrator);
 
-  /// Returns `drift`, narrowed by the slopes from each stored bound to
-  /// `bound`, which is valid at the integrator's counter value. Empty after a contradiction.
-  [[nodiscard]] DriftInterval measure_drift(const TimeInterval& bound, DriftInterval drift,
+  /// Returns the integrator's drift limits, narrowed by the slopes from the earlier bounds to
+  /// `bound`, which is valid at its counter value. Empty after a contradiction.
+  [[nodiscard]] DriftInterval measure_drift(const TimeInterval& bound,
                                             const DriftIntegrator& integrator) const;
 
  private:
-  struct Entry {
+  /// One end of a bound.
+  struct Point {
     CounterTime counter;
-    TimeInterval bound;
+    UnixTime time;
   };
 
-  static constexpr std::size_t kCapacity = 12;
-
-  /// A ring buffer.
-  std::array<Entry, kCapacity> entries_;
-  std::size_t added_count_ = 0;
-  CounterTime first_counter_;
-  CounterTime next_entry_counter_;
+  /// For each end, the convex hull of its points, after bending time by the envelope's largest rate
+  /// change. No other point can give the tightest slope to any later bound.
+  Interval<std::vector<Point>> hulls_;
 };
 
 }  // namespace curlew

@@ -13,7 +13,7 @@ constexpr Duration kMaxLearningTime = std::chrono::minutes{12};
 /// The window moves by this fraction of its length at a time.
 constexpr int kWindowStepCount = 8;
 
-/// At the default length, the saved rounds are as far apart as the entries of BoundHistory.
+/// At the default length, this spacing widens a restored bound by about 1%.
 constexpr double kSavedSpacingShare = 13.0 / to_seconds(kLiarWindow);
 
 /// Closer rounds narrow the drift limits sooner after a rare fast exchange.

@@ -37,7 +37,7 @@ std::optional<CausalBound> CausalBound::replay_log(const ExchangeLog& log,
     const BoundSnapshot& snapshot = log.inherited_bounds.front().snapshot;
     bound.time_ = snapshot.time;
     bound.integrator_.reset_drift(snapshot.drift);
-    bound.history_.add_bound(snapshot.counter, snapshot.time);
+    bound.history_.add_bound(snapshot.time, bound.integrator_);
   }
   // A merged round votes seconds after its exchanges. Under the nominal drift limits, the first
   // bounds would be milliseconds wide, and useless for the later limits of the drift.
@@ -132,16 +132,16 @@ bool CausalBound::close_round(const VoteRound& round) {
     }
   }
   time_ = hull;
-  DriftInterval drift = history_.measure_drift(*hull, integrator_.get_drift(), integrator_);
+  DriftInterval drift = history_.measure_drift(*hull, integrator_);
   // The current limits show a contradiction soonest, but either side of a shift may be a lie. With
   // its margin, a lie that starts with a shift votes only once every earlier one has expired.
   if (!drift.is_empty() && !round.margins.empty()) [[unlikely]] {
     const IntervalVote<UnixTime> widened =
         collect_votes(liar_count, now, integrator_.get_integral(), round.margins);
     time_ = hull->extend_to(widened.find_hull(prior).value_or(*hull));
-    drift = history_.measure_drift(*time_, integrator_.get_drift(), integrator_);
+    drift = history_.measure_drift(*time_, integrator_);
   }
-  history_.add_bound(now, *time_);
+  history_.add_bound(*time_, integrator_);
   return kSupportedTimes.contains(time_->high) && integrator_.narrow_drift(drift);
 }
 

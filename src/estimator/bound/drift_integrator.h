@@ -69,15 +69,6 @@ class DriftIntegrator {
         Duration{1});
   }
 
-  /// Returns limits on the drift at get_counter(), given that true time gained `gain_ns` on the
-  /// counter from `start` to `end`. Requires `start` < `end` <= get_counter().
-  [[nodiscard]] DriftInterval infer_drift(const Interval<double>& gain_ns, CounterTime start,
-                                          CounterTime end) const {
-    const double seconds = to_seconds(end - start);
-    return DriftInterval{gain_ns.low / seconds, gain_ns.high / seconds}.widen_by(
-        get_max_drift_change(seconds / 2 + to_seconds(counter_ - end)));
-  }
-
   [[nodiscard]] CounterTime get_counter() const { return counter_; }
   [[nodiscard]] const DriftInterval& get_drift() const { return drift_; }
 
