@@ -51,8 +51,8 @@ std::optional<Duration> ShiftTracker::find_jitter() const {
                                      : std::min(jitter, sorted[2 * kQuartileCount] - sorted[0]);
 }
 
-// The result is continuous in `width`, so other servers, which affect the drift limits, change it
-// by no more than they change the limits. From twice the tolerance on, it is the whole deficit.
+// The result rises from zero to the whole deficit within a third of the tolerance. Other servers
+// affect the drift limits and so `width`, and a step here would let them switch a margin on.
 Duration ShiftTracker::measure_shift(Duration width, Duration expected_width) const {
   const Duration max_threshold = std::min(get_min_round_trip(), expected_width - kMinShift);
   if (width >= std::max(max_threshold, Duration{})) [[likely]] {
@@ -61,7 +61,7 @@ Duration ShiftTracker::measure_shift(Duration width, Duration expected_width) co
   const Duration threshold =
       std::max(max_threshold - find_jitter().value_or(expected_width), Duration{});
   const Duration excess = std::max(threshold - width, Duration{});
-  return excess + std::min(excess, expected_width - threshold);
+  return excess + std::min(3 * std::min(excess, kLiarWindow), expected_width - threshold);
 }
 
 bool ShiftTracker::add_exchange(const Exchange& exchange, const CausalBound& bound) {
