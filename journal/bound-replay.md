@@ -85,9 +85,11 @@ host that never had the false settings, to the nanosecond.
 
 ## Open findings
 
-A model tester ran about 5,800 random histories with two liars against both releases. These findings have no test yet:
+A model tester ran about 5,800 random histories with two liars against both releases.
 
-- Between a reply whose request had a late transmit timestamp and its duplicate, the bound without declarations excluded true time for a few updates. The duplicate's retraction ends that.
-- By reading: with an interval inherited from calibration versions 2 to 5, the previous `min_delays_` are zero, so a disproof by a server's first exchange does not drop that interval.
+- **Closed.** Between a reply whose request had a late transmit timestamp and its duplicate, the bound without declarations excluded true time. Such a timestamp needs a false
+  `single_link`, which is a declaration too, so that bound now takes the time before the send call. `UndeclaredBoundWithCopiesTest` had 258 misses without that. The served bound keeps its documented limit.
+- **Closed.** With an interval inherited from calibration versions 2 to 5, the previous `min_delays_` were zero, so a disproof by a server's first exchange did not drop that interval. They now come
+  from the calibration's servers. `DisproofByAFirstExchangeDropsAnInheritedInterval` reproduces it.
 - With a reload or restart about every 30 s, the mean width is 3% above 0.5.0's, and the answered share 0.4 points higher.
 - With `route_floors`, one hidden-drift trace misses by 21.4 us instead of 15.4 us. Its test's limit went from 20 to 25 us, and the cause was not traced.

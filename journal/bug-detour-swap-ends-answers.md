@@ -1,5 +1,7 @@
 # A detour that changed its direction ended the proved answers
 
+**Status:** the gap is closed by [the shift invariant](shift-margins.md). A standing queue that precedes the start is a tested limit.
+
 - **Found by** the model tester of the bound, on the real daemon. It was a regression of [the route's floor](bug-round-trip-floor-never-rises.md).
 - **Showed as** 99 of 160 s without answers when a one-way detour of 1 or 3 ms changed its direction every 30 s.
 - **Cause.** The detour had become the floor, so its change of direction was a shift of every server.

@@ -1,5 +1,7 @@
 # Two liars and one changed route discard the previous bound
 
+**Status:** closed by [the shift invariant](shift-margins.md).
+
 **Found by** the model tester of the core, by reading. **Fixed** for lies that the vote excludes, and **open** for smaller ones. No answer is wrong, and the estimate stays inside the honest bound.
 
 Two servers step by 1 s. Ten seconds later, an honest path changes from 50 and 750 us to 400 us each way. The bound's late end

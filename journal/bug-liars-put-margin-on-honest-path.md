@@ -1,6 +1,6 @@
 # Liars can put a margin on an honest path
 
-**Open.** No answer is wrong.
+**Status:** closed by [the shift invariant](shift-margins.md). Its scenario is in `scenarios/regressions`.
 
 - **Found by** [the second estimator](honest-width.md), in 11 of 5,000 swarm scenarios (`--seed 7104 --hosts 2`), which fail the `liars` rule.
 - **Shows as** a bound that is wider than with the liars silent, for up to about 40 s at a time. In the three cases that were traced it was 1.7 to 3 times as wide.

@@ -1,5 +1,7 @@
 # After a route became longer, the host saw no shift of its timestamps
 
+**Status:** closed by [the shift invariant](shift-margins.md).
+
 - **Found by** the second model tester of the core, on the real daemon with default settings.
 - **Showed as** proved answers up to 165 us outside when liars took turns after each path had gained 15 us each way, and up to 300 us outside for 23 s
   after a freeze of 700 us on paths that had gained 200 us.

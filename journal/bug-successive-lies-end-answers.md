@@ -1,6 +1,6 @@
 # Large lies of one server at a time ended the answers
 
-**Fixed** while f + 1 servers have not lied for 3 minutes. **Open** beyond that. No answer is wrong.
+**Status:** closed by [the shift invariant](shift-margins.md).
 
 - **Found by** the second model tester of the core, on the real daemon.
 - **Showed as** a contradiction after three servers each stepped by 200 ms for 5 s, 20 s apart: 2 to 3 s without answers, or, with `route_floors = true`

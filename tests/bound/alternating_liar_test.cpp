@@ -257,6 +257,16 @@ TEST_F(AlternatingLiarTest, ShortFreezeOnALongerRouteIsDetectedAtOnce) {
   }
 }
 
+TEST_F(AlternatingLiarTest, FreezeInALongerOneWayDetourIsDetectedAtOnce) {
+  run_for(1min);
+  add_delay_to_all_paths(0ms, 3ms);
+  run_for(5min);
+  true_time += 1ms;
+  checks_coverage = false;
+  run_for(1s);
+  EXPECT_TRUE(is_covered());
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, AlternatingLiarTest, testing::Range(0, 60));
 
 TEST_F(AlternatingLiarTest, HonestRoutesThatSwapTheirAsymmetryCostOnlyTheSizeOfTheSwap) {

@@ -64,9 +64,22 @@ Duration ShiftTracker::measure_shift(Duration width, Duration expected_width) co
   return excess + std::min(3 * std::min(excess, kLiarWindow), expected_width - threshold);
 }
 
+void ShiftTracker::advance_limits(CounterTime counter, const TimeInterval& measured,
+                                  const DriftIntegrator& integrator) {
+  const CounterTime last = std::exchange(counter_, std::max(counter, counter_));
+  if (!limits_ || counter_ - last > kLiarWindow) [[unlikely]] {
+    limits_ = measured;
+    ends_ = {};
+    return;
+  }
+  const Interval<Duration> elapsed = integrator.get_elapsed(last, counter_);
+  limits_ = limits_->advance_by(elapsed);
+  ends_.low.growth += elapsed.get_width();
+  ends_.high.growth += elapsed.get_width();
+}
+
 bool ShiftTracker::add_exchange(const Exchange& exchange, const CausalBound& bound) {
   const DriftIntegrator& integrator = bound.get_integrator();
-  const CounterTime counter = std::max(exchange.counter_receive, counter_);
   const Duration error = get_max_honest_error(exchange);
   const TimeInterval measured{
       exchange.server_transmit - error,
@@ -74,16 +87,7 @@ bool ShiftTracker::add_exchange(const Exchange& exchange, const CausalBound& bou
           integrator.get_elapsed(exchange.counter_send, exchange.counter_receive).high};
   round_trips_[added_count_++ % kRoundTripCount] =
       std::clamp<Duration>(measured.get_width() - 2 * error, {}, kLiarWindow);
-  if (const CounterTime last = std::exchange(counter_, counter);
-      !limits_ || counter - last > kLiarWindow) [[unlikely]] {
-    limits_ = measured;
-    ends_ = {};
-  } else {
-    const Interval<Duration> elapsed = integrator.get_elapsed(last, counter);
-    limits_ = limits_->advance_by(elapsed);
-    ends_.low.growth += elapsed.get_width();
-    ends_.high.growth += elapsed.get_width();
-  }
+  advance_limits(exchange.counter_receive, measured, integrator);
   const TimeInterval previous = std::exchange(*limits_, limits_->intersect_with(measured));
   const Duration width = limits_->get_width();
   const Duration path_width = get_min_round_trip() + 2 * error;
@@ -92,31 +96,20 @@ bool ShiftTracker::add_exchange(const Exchange& exchange, const CausalBound& bou
   Duration shift{};
   Duration max_direct_width = std::max(path_width, width);
   if (is_low_set != is_high_set) {
-    End& kept = is_low_set ? ends_.high : ends_.low;
+    const Duration kept_width = (is_low_set ? ends_.high : ends_.low).get_direct_width();
+    const bool is_long_detour = path_width / 2 > kept_width;
+    // A long detour that moves to the other direction only in part may be a freeze of the counter.
+    const bool is_partial_swap = is_long_detour && width - kept_width > path_width / 8;
     // A limit that only makes up for its own age shows no shift, however long the route has become.
-    const Duration aging = (is_low_set ? ends_.low : ends_.high).growth / 2;
-    const Duration kept_width = kept.get_direct_width();
-    const Duration expected =
-        width < Duration::zero()
-            ? path_width
-            : std::clamp(previous.get_width() - aging, {}, std::min(path_width, kept_width));
-    shift = measure_shift(width, expected);
+    const Duration earlier_width =
+        previous.get_width() - (is_low_set ? ends_.low : ends_.high).growth / 2;
+    const Duration max_width = is_partial_swap ? path_width : std::min(path_width, kept_width);
+    shift = measure_shift(
+        width, width < Duration::zero() ? path_width : std::clamp(earlier_width, {}, max_width));
     if (shift > Duration::zero()) [[unlikely]] {
-      kept.retraction = clamp_offset(kept.retraction + clamp_offset(shift));
-      (is_low_set ? limits_->high : limits_->low) += is_low_set ? shift : -shift;
-      const bool was_plausible = !bound.excludes_interval(previous, counter);
-      Duration max_shift = shift;
-      if (!was_plausible && !bound.excludes_interval(measured, counter)) {
-        // The server has returned. Its next exchanges must not count as further shifts.
-        max_shift += std::min(measured.get_width() - path_width, kLiarWindow);
-        limits_ = measured;
-      }
-      add_shift(is_low_set ? Interval<Duration>{shift, max_shift}
-                           : Interval<Duration>{-max_shift, -shift},
-                was_plausible, counter);
+      apply_shift(is_low_set ? shift : -shift, previous, measured, path_width, bound);
     }
-    // A long detour has moved to the other direction as a whole.
-    if (path_width / 2 > kept_width && width + shift - kept_width < path_width / 8) {
+    if (is_long_detour && !is_partial_swap && width >= Duration::zero()) {
       max_direct_width = std::max(kept_width, width + shift);
     }
   }
@@ -127,6 +120,33 @@ bool ShiftTracker::add_exchange(const Exchange& exchange, const CausalBound& bou
     ends_.high.set_limit(previous.high - measured.high, path_width, max_direct_width);
   }
   return shift > Duration::zero();
+}
+
+void ShiftTracker::apply_shift(Duration shift, const TimeInterval& previous,
+                               const TimeInterval& measured, Duration path_width,
+                               const CausalBound& bound) {
+  const bool is_forward = shift > Duration::zero();
+  Duration& retraction = (is_forward ? ends_.high : ends_.low).retraction;
+  retraction = clamp_offset(retraction + clamp_offset(std::chrono::abs(shift)));
+  (is_forward ? limits_->high : limits_->low) += shift;
+  Interval<Duration> shifts{shift, shift};
+  expiry_ = counter_ + kLiarWindow;
+  if (!bound.excludes_interval(previous, counter_)) {
+    if (counter_ >= current_range_.start + kLiarWindow || counter_ >= current_range_.expiry) {
+      previous_range_ = std::exchange(current_range_, {.start = counter_});
+    }
+    current_range_.offsets = current_range_.offsets.extend_to(Duration{});
+    current_range_.expiry = expiry_;
+  } else if (!bound.excludes_interval(measured, counter_)) {
+    // The server has returned. A queue in this exchange counts now, and not as a further shift.
+    const Duration wait = std::min(measured.get_width() - path_width, kLiarWindow);
+    shifts = shifts.extend_to(shift + (is_forward ? wait : -wait));
+    limits_ = measured;
+  }
+  for (OffsetRange* range : {&current_range_, &previous_range_}) {
+    range->offsets = {clamp_offset(range->offsets.low - shifts.high),
+                      clamp_offset(range->offsets.high - shifts.low)};
+  }
 }
 
 Duration ShiftTracker::End::get_direct_width() const {
@@ -142,22 +162,6 @@ void ShiftTracker::End::set_limit(Duration movement, Duration path_width, Durati
   direct_width = std::min(direct_width, max_width);
   retraction = std::max(retraction - movement, Duration{});
   growth = {};
-}
-
-void ShiftTracker::add_shift(const Interval<Duration>& shift, bool was_plausible,
-                             CounterTime counter) {
-  expiry_ = counter + kLiarWindow;
-  if (was_plausible) {
-    if (counter >= current_range_.start + kLiarWindow || counter >= current_range_.expiry) {
-      previous_range_ = std::exchange(current_range_, {.start = counter});
-    }
-    current_range_.offsets = current_range_.offsets.extend_to(Duration{});
-    current_range_.expiry = expiry_;
-  }
-  for (OffsetRange* range : {&current_range_, &previous_range_}) {
-    range->offsets = {clamp_offset(range->offsets.low - shift.high),
-                      clamp_offset(range->offsets.high - shift.low)};
-  }
 }
 
 Interval<Duration> ShiftTracker::get_offsets(CounterTime counter) const {

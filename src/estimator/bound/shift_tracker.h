@@ -77,7 +77,12 @@ class ShiftTracker {
   [[nodiscard]] Duration get_min_round_trip() const;
   /// Returns by how much an interval of `width` must widen to restore the invariant.
   [[nodiscard]] Duration measure_shift(Duration width, Duration expected_width) const;
-  void add_shift(const Interval<Duration>& shift, bool was_plausible, CounterTime counter);
+  /// Starts again from `measured` if the limits are unset or older than kLiarWindow.
+  void advance_limits(CounterTime counter, const TimeInterval& measured,
+                      const DriftIntegrator& integrator);
+  /// The exchange with the limits `measured` has moved the server by `shift` from `previous`.
+  void apply_shift(Duration shift, const TimeInterval& previous, const TimeInterval& measured,
+                   Duration path_width, const CausalBound& bound);
   [[nodiscard]] Interval<Duration> get_offsets(CounterTime counter) const;
 
   /// At `counter_`, and without declared delays.
