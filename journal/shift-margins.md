@@ -1,0 +1,76 @@
+# Shift margins from one invariant
+
+## Problem
+
+[Liars that take turns](bug-liars-take-turns.md) need margins, but the rules that found shifts also fired on honest paths. They cost 13 points of 50 us bounds on
+`storm-realistic-short`, and three quarters of the answers on a recording of two-way TCP flows. Four open bugs and the swarm's `liars` failures had the same cause.
+
+## What triggered them
+
+A log of each shift, with the last 16 round trips, showed five causes. The first is the largest, and is no false alarm at all.
+
+| Cause | Why it looked like a shift, or cost width | Now |
+| --- | --- | --- |
+| The two servers that lie by 200 ms | Their margins included true time, so they voted as if silent. Without margins they use up the two tolerated faults, and the best honest server decides. Their return cost another 3 minutes. | A known liar has no margin, and an offset that the bound excluded is not remembered. |
+| The host's own route selection | It alternates between the port with the best requests and the one with the best replies. Together, their limits are up to 100 us closer than any round trip. | Only a jump counts, and the jitter includes the other ports' round trips. |
+| Two-way queues | The fastest request and the fastest reply are in different exchanges: 0.7 ms apart, where no recent round trip is under 3 ms. | Only a jump counts. |
+| A false alarm's consequences | It dropped the server's rare fast limits, and three of them dropped the previous bound. | Limits stay unless they contradict each other. Dropping the bound takes 2f + 1 votes that shifted or are silent. |
+| A threshold with a step | Liars narrow the drift limits by a little, and that switched on the whole margin of an honest path. | The margin is continuous in the width. |
+
+## Design
+
+**A server's tracked interval is never narrower than its round trip, less a tolerance.** A new limit that would break that pushes the opposite one, like mechanical backlash. The pushes add up to the server's offset,
+and the margin is the range of the offsets at which it may have been honest. So a vote includes true time if its server was honest at any time in the window, and the servers that lied throughout are at most f.
+
+A lie that one queued exchange shows only in part is pushed further by the next ones. That replaces provisional, unconfirmed and corrected shifts, three kinds of retraction, and the floor's two periods.
+The round trip excludes the root distance, so a relay's moving interval is never a shift. `src/estimator/bound` is 150 lines shorter.
+
+A known liar counts without its margin only after every other server has replied. Until then, two long lies that have just ended may still be in the vote.
+
+## What each step gains
+
+`proved_within_target` on `storm-realistic-short` with a warmup of 12 minutes, 96 hosts, `--declare 0.94 --route-floors`, seeds 9952 and 9953. Each row adds to the one before.
+
+| Step | Within 50 us (%) | Recording, answered (%) |
+| --- | --- | --- |
+| The old rules | 32.3, 41.7 | 24.7 |
+| The pushed interval, against the lowest of 16 round trips | 33.8, 41.9 | 79.9 |
+| A push is at most the limit's jump, less its aging | 40.7, 46.1 | 100 |
+| A contradiction pushes to the full round trip; a swap must be whole | 33.9, 44.0 | 100 |
+| No margin for a known liar; a return starts the interval again | 43.9, 46.3 | 100 |
+| For comparison: no margins at all | 43.6, 46.1 | 100 |
+
+The third row's gain was partly an error: it measured the 200 ms lie 3 ms short in a detour, which left the liars excluded from the vote.
+
+## What failed
+
+| Attempt | Result |
+| --- | --- |
+| The third-highest round trip in the tolerance, for multipath routes | 0.6 points on one seed, and wrong answers in 11 of 120 runs of liars under load |
+| Each end's direct width from the tracked interval | The end of a lie passed for a swap, and the next lie had no margin: 3 of 60 runs were wrong. |
+| A direct width from the saved round trip | After a restart behind a queue, both directions counted as direct. |
+| Any partial swap of a detour is no shift | Safe against liars, but it hides a freeze of any size up to the detour's. |
+| A mark counts as a contradiction while its margin exceeds 1 ms | Three outvoted lies at the start of a detour were a contradiction. |
+| The whole margin from twice the tolerance on, in place of four thirds | 3 of 200 runs behind queues of 60 us were wrong, by up to 17 us. |
+| One tracker for each source port (not built) | A lie that starts on a probe's port would have no visible start. |
+
+## Cost
+
+Two of four servers lie at a time, in random turns. The figure is the number of 200 runs with any wrong bound before a contradiction. Such lies are outside the fault model.
+
+| Paths | Lies | Old rules | Now |
+| --- | --- | --- | --- |
+| Quiet; queues of 30 or 60 us; 30% delayed packets; a longer route; mixed with lies of 200 ms | 250 to 600 us | 0 | 0 |
+| Declared, quiet | 50 to 150 us | 0 | 0 |
+| Declared, queues of 10 us | 50 to 150 us | 15, by up to 28 us | 16, by up to 25 us |
+| Declared, queues of 30 us | 50 to 150 us | 68, by up to 55 us | 89, by up to 55 us |
+
+A jump within twice the advertised root distance is no shift, because an honest server may make it. A freeze is also missed inside a one-way detour that is longer than the freeze and shorter than the round trip.
+
+## Bugs that it closes
+
+[successive-lies-end-answers](bug-successive-lies-end-answers.md), [liars-discard-prior](bug-liars-discard-prior.md), [liars-put-margin-on-honest-path](bug-liars-put-margin-on-honest-path.md),
+[round-trip-floor-never-rises](bug-round-trip-floor-never-rises.md), and the gap in [detour-swap-ends-answers](bug-detour-swap-ends-answers.md). A standing queue that precedes the start and then reverses stays a limit: its packets are those of a lie.
+
+The swarm's `liars` failures were of three kinds. Two are the last two rows of the first table: a margin that the liars switched on, and a previous bound that their shifts helped to drop. In the third,
+the host and the scorer's second estimator dropped different limits after a false alarm. The old failures were not traced again one by one.
