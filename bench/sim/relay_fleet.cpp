@@ -2,16 +2,16 @@
 
 #include <utility>
 
+#include "host/host_settings.h"
+
 namespace curlew::sim {
 
 Scenario make_relay_fleet(const Scenario& scenario) {
   Scenario fleet = scenario;
   fleet.world_seed = scenario.seed;
   fleet.seed = Random(scenario.seed, RandomStream::kRelayFleet, 0).draw_bits();
-  if (scenario.relays.poll_interval) {
-    fleet.poll_interval = *scenario.relays.poll_interval;
-    fleet.min_poll_interval.reset();
-  }
+  fleet.poll_interval = scenario.relays.poll_interval.value_or(kRelayPollInterval);
+  fleet.min_poll_interval.reset();
   fleet.tolerated_liars = scenario.relays.tolerated_liars;
   fleet.dscp = scenario.relays.dscp;
   fleet.hardware_timestamps = scenario.relays.hardware_timestamps;

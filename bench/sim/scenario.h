@@ -128,7 +128,7 @@ struct Link {
 
 /// The settings in which the relays' machines can differ from the hosts.
 struct RelaySettings {
-  /// If it is set, the relays have the daemon's `min_poll_interval`.
+  /// Unset for the daemon's default for a relay.
   std::optional<Duration> poll_interval;
   std::optional<std::size_t> tolerated_liars;
   std::size_t dscp = 0;

@@ -91,7 +91,10 @@ sim::ServerResponse PtpNetwork::update_source(Source& source, sim::ScenarioTime 
   const ReferenceReading reading = sim::to_reference_reading(response);
   const UnixTime true_time = true_clock_.get_time(time);
   MockPtpState state{.clock_identity = 1 + source.server_index};
-  state.utc_offset_s += scenario_.start_time + time > true_time ? 1 : 0;
+  if (scenario_.start_time + time > true_time) {
+    // The leap second has passed.
+    ++state.utc_offset_s;
+  }
   state.time_scale_error = (is_transmitting ? reading.transmit : reading.receive) - true_time;
   if (reading.leap == LeapIndicator::kUnsynchronized) {
     state.clock_class = kFreeRunningClockClass;

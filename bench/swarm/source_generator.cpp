@@ -60,7 +60,9 @@ void draw_near_sources(ParameterSampler& sampler, NearSources sources, sim::Scen
 
 void draw_relay_settings(ParameterSampler& sampler, sim::Scenario& scenario) {
   constexpr std::size_t kRelayDscp = 46;
+  // The default interval of a relay takes several times as long to simulate, so it is rare.
   scenario.relays = {
+      .poll_interval = scenario.poll_interval,
       .dscp = scenario.dscp,
       .hardware_timestamps = scenario.hardware_timestamps || sampler.draw_bernoulli(0.3)};
   if (sampler.draw_bernoulli(0.05)) {

@@ -51,6 +51,7 @@ TEST(RelayFleetTest, RelaysPollOnlyOriginalSources) {
   EXPECT_THAT(fleet.get_server_indexes(0), ElementsAre(0, 1, 2));
   EXPECT_FALSE(fleet.has_relays());
   EXPECT_EQ(fleet.dscp, 8);
+  EXPECT_EQ(fleet.poll_interval, 125ms);
   EXPECT_TRUE(fleet.hardware_timestamps);
   EXPECT_FALSE(scenario.hardware_timestamps);
   EXPECT_EQ(scenario.get_declared_delays(0, 0).forward, 5us);
@@ -133,6 +134,25 @@ TEST(RelayFleetTest, NamesKeyThatDoesNotFitKindOfSource) {
       {"kind = 'route_change', relays = ['ra'], forward = '-1ms'", R"(for relay "ra")"}};
   for (const auto& [keys, expected] : cases) {
     EXPECT_THAT(get_parse_error("event = [{at = '1m', " + keys + "}]"), HasSubstr(expected));
+  }
+}
+
+TEST(TwelveSitesTest, StaysInsideFaultModelWhenScaled) {
+  const Scenario full =
+      load_scenario(CURLEW_SOURCE_DIRECTORY "/scenarios/twelve-sites.toml").value();
+  EXPECT_EQ(full.get_host_count(), 40'000);
+  for (std::size_t site_index = 0; site_index < full.sites.size(); ++site_index) {
+    EXPECT_THAT(full.get_voter_indexes(site_index),
+                testing::SizeIs(testing::AllOf(testing::Ge(6), testing::Le(9))));
+  }
+  for (const Duration duration : {Duration{6h}, Duration{5min}}) {
+    const Scenario scaled = scale_duration(scale_scenario(full, 134), duration);
+    for (std::size_t host_index = 0; host_index < scaled.get_host_count(); ++host_index) {
+      const LiarCounter liars(scaled, host_index);
+      for (const Event& event : scaled.events) {
+        ASSERT_LE(liars.count_liars(event.at, 3min), 2) << "host " << host_index;
+      }
+    }
   }
 }
 

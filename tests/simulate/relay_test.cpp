@@ -24,6 +24,7 @@ sim::Scenario make_relay_site(std::string_view events, std::size_t host_count = 
   return sim::parse_scenario(fmt::format(R"(name = "relays"
                                             warmup = "2m"
                                             duration = "10m"
+                                            relays.poll_interval = "1s"
                                             site = [{{name = "near", hosts = {}}}, {{name = "far", hosts = 0}}]
                                             link = [{{between = ["near", "near"], delay = "20us"}},
                                                     {{between = ["near", "far"], delay = "100us"}}]

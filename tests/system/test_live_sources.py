@@ -23,6 +23,7 @@ def write_site_scenario(
         warmup = "20m"
         duration = "20m{seconds}s"
         probe_interval = "100ms"
+        relays.poll_interval = "1s"
         site = [{{name = "a", hosts = {HOST_COUNT}}}, {{name = "b", hosts = 0}}]
         link = [{{between = ["a", "a"], delay = "20us"}}, {{between = ["a", "b"], delay = "200us"}}]
         server = [{servers}]
