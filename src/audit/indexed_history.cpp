@@ -37,12 +37,6 @@ struct BootList {
   }
 };
 
-/// Returns `range` with `margin` more on each side. Saturates.
-ValueRange widen_range(ValueRange range, __int128_t margin) {
-  return {static_cast<std::int64_t>(std::max<__int128_t>(range.min_value - margin, INT64_MIN)),
-          static_cast<std::int64_t>(std::min<__int128_t>(range.max_value + margin, INT64_MAX))};
-}
-
 /// Returns whether the proofs and alarms of `block` are dated within `range`.
 bool is_block_in_range(const HistoryBlock& block, ValueKind kind, ValueRange range) {
   ValueRange values;
@@ -193,6 +187,14 @@ void IndexedHistory::add_to_extents(const HistoryExtent& location, const ValueRa
   extents_.push_back({location, values});
 }
 
+ValueRange IndexedHistory::find_refinement_context(ValueRange range) const {
+  const __int128_t units_per_second =
+      get_value_kind() == ValueKind::kCounter ? max_ticks_per_second_ : 1'000'000'000;
+  const __int128_t margin = units_per_second * (kRefinementDelay / std::chrono::seconds{1});
+  return {static_cast<std::int64_t>(std::max<__int128_t>(range.min_value - margin, INT64_MIN)),
+          static_cast<std::int64_t>(std::min<__int128_t>(range.max_value + margin, INT64_MAX))};
+}
+
 template <typename AnyRestamper>
 Result<AnyRestamper> IndexedHistory::load_range(ValueRange range, AnyRestamper restamper) const {
   constexpr bool kIsRestamper = !std::same_as<AnyRestamper, StampRefiner>;
@@ -200,10 +202,7 @@ Result<AnyRestamper> IndexedHistory::load_range(ValueRange range, AnyRestamper r
   const auto refined_history = selection_.keeps_served_bounds
                                    ? nullptr
                                    : std::make_shared<RefinedHistory>(unrefined_periods_);
-  const __int128_t units_per_second =
-      kind == ValueKind::kCounter ? max_ticks_per_second_ : 1'000'000'000;
-  const ValueRange context = widen_range(
-      range, refined_history ? units_per_second * (kRefinementDelay / std::chrono::seconds{1}) : 0);
+  const ValueRange context = refined_history ? find_refinement_context(range) : range;
   for (const Extent& extent : extents_) {
     const bool is_needed = extent.values.overlaps_range(range);
     const auto add_block = [&](const HistoryBlock& block) {
@@ -217,17 +216,14 @@ Result<AnyRestamper> IndexedHistory::load_range(ValueRange range, AnyRestamper r
         refined_history->add_block(block);
       }
     };
-    if (extent.values.overlaps_range(context)) {
-      // An expired file that only the refinement needs leaves a gap, which it does not span.
-      if (const Result<> result = read_history_extent(extent.location, add_block);
-          !result && is_needed) {
-        return tl::unexpected(result.error());
-      }
-    }
-    if constexpr (kIsRestamper) {
-      if (!is_needed) {
-        restamper.skip_blocks();
-      }
+    const Result<> result = extent.values.overlaps_range(context)
+                                ? read_history_extent(extent.location, add_block)
+                                : Result<>{};
+    // An expired file that only the refinement needs leaves a gap, which it does not span.
+    if (is_needed) {
+      CURLEW_RETURN_IF_ERROR(result);
+    } else if constexpr (kIsRestamper) {
+      restamper.skip_blocks();
     }
   }
   if constexpr (kIsRestamper) {

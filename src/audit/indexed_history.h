@@ -73,6 +73,8 @@ class IndexedHistory {
 
   [[nodiscard]] bool is_selected(const HistoryBlock& block) const;
   void add_to_extents(const HistoryExtent& location, const ValueRange& values);
+  /// Returns the values whose records can affect the refined limits in `range`.
+  [[nodiscard]] ValueRange find_refinement_context(ValueRange range) const;
   template <typename AnyRestamper>
   [[nodiscard]] Result<AnyRestamper> load_range(ValueRange range, AnyRestamper restamper) const;
 
