@@ -18,7 +18,7 @@ Options without a figure were rejected by reasoning.
 | The wait for that Sync | 8 Syncs a second. The poll controller sees the exchange without the wait, which it would take for a held request. | One a second: 1 s of rate uncertainty in each exchange. It is the fallback after a refusal. |
 | The server's error | A synthetic `HealthyState` whose root distance is `max_error`, so that reloads and the history need no new case | A branch for each kind in `get_server_error()` |
 | The port identity | Random for each process | From the MAC address: a Delay_Resp for the previous process could match a new request, and give a false upper limit. |
-| The wrong time scale | Dropped while at most f votes dissent, and only for whole seconds | Leaving it to the vote: it takes a liar's place on one side, and narrows that end from 100 to 11 us in `WrongTimeScaleNarrowsNeitherEnd`. Always dropping it: a freeze, or a wrong majority at the start, would go unnoticed. |
+| The wrong time scale | Dropped while at most f votes dissent, and only for whole seconds | Leaving it to the vote: it takes a liar's place on one side, and narrows that end from over 100 to 14 us in `WrongTimeScaleNarrowsNeitherEnd`. Always dropping it: a freeze, or a wrong majority at the start, would go unnoticed. |
 | Leap seconds | No exchange near any month's end | Predicting the offset from the flag: servers differ in when they change each. |
 | NIC timestamps | None for PTP packets | The margin for a steered NIC clock is 0.1% of the time between its reads, up to 125 us over the wait for a Sync. |
 | A hardware clock's evidence | Asked for at each poll, before the read | A cached state: it is 16 s old at the longest poll interval. |

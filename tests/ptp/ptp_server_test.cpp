@@ -177,7 +177,13 @@ TEST_F(PtpServerTest, WrongTimeScaleNarrowsNeitherEnd) {
   add_peer(0).server.state.time_scale_error = -37s;
   add_peer(1);
   add_peer(2);
-  synchronize_host();
+  // Its first exchanges precede any answer that could show their error.
+  const std::vector<TestServer> reachable_servers = servers;
+  stop_servers(servers.size());
+  start_host();
+  run_for(5s);
+  servers = reachable_servers;
+  run_for(20s);
   const auto expect_limits_of_the_ntp_servers = [this] {
     const Reading reading = read_clock();
     EXPECT_GT(reading.latest_ns - get_utc().time_since_epoch().count(), 100'000);
