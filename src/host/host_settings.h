@@ -17,6 +17,7 @@
 #include "host/identity/server_identity.h"
 #include "ntp/client_association.h"
 #include "ptp/ptp_source.h"
+#include "ptp/unicast_grant.h"
 
 namespace curlew {
 
@@ -103,6 +104,14 @@ struct HostSettings {
   [[nodiscard]] int get_max_request_count() const {
     return static_cast<int>(poll_interval /
                             std::clamp(get_min_poll_interval(), Duration{1}, poll_interval));
+  }
+
+  /// A PTP server grants as many requests as Sync messages.
+  [[nodiscard]] int get_max_request_count(const ServerSettings& server) const {
+    const auto granted_count =
+        static_cast<int>(poll_interval / decode_log_interval(server.ptp.log_sync_interval));
+    return server.kind == SourceKind::kPtp ? std::clamp(granted_count, 1, get_max_request_count())
+                                           : get_max_request_count();
   }
 
   [[nodiscard]] Duration get_min_poll_interval() const {

@@ -142,7 +142,7 @@ bool ServerSet::reconfigure(const HostSettings& settings, std::vector<SavedServe
     server.unhealthy_reply.reset();
     server.declaration_state = DeclarationState::kTrusted;
     server.is_residence_suspicion = false;
-    server.poller.set_max_request_count(settings.get_max_request_count());
+    server.poller.set_max_request_count(settings.get_max_request_count(server_settings));
     server.exchange_count_at_reload = server.exchange_count;
   }
   poll_interval_ = settings.poll_interval;

@@ -22,7 +22,7 @@ namespace curlew {
 struct ServerState {
   ServerState(const HostSettings& host_settings, std::size_t server_index)
       : backoff(host_settings.poll_interval, server_index),
-        poller(host_settings.get_max_request_count()),
+        poller(host_settings.get_max_request_count(host_settings.servers[server_index])),
         ptp_source(make_ptp_source(host_settings.servers[server_index].kind,
                                    host_settings.servers[server_index].ptp)),
         association(host_settings.servers[server_index].association),

@@ -39,7 +39,7 @@ TEST_F(PtpServerTest, RenewsItsGrantsWithoutAGap) {
     EXPECT_GE(count_exchanges(peer, 4s), 1);
   }
   // Three grants, each renewed after half of its duration.
-  EXPECT_NEAR(peer.grant_request_count - request_count, 3 * 120 / 5, 14);
+  EXPECT_NEAR(peer.grant_request_count - request_count, 3 * 120.0 / 5, 14);
 }
 
 TEST_F(PtpServerTest, WorksAtTheLongestPollInterval) {
@@ -58,6 +58,18 @@ TEST_F(PtpServerTest, AcceptsASlowerRateAndKeepsToIt) {
   const int request_count = peer.delay_request_count;
   EXPECT_GE(count_exchanges(peer, 60s), 40);
   EXPECT_LE(peer.delay_request_count - request_count, 61);
+}
+
+TEST_F(PtpServerTest, FasterPollsKeepToTheGrantedRate) {
+  PtpPeer& peer = use_only_peer();
+  settings.servers[0].ptp.log_sync_interval = -1;
+  peer.held_share = 0.9;
+  peer.max_hold_time = 300us;
+  synchronize_host();
+  const int request_count = peer.delay_request_count;
+  run_for(60s);
+  EXPECT_THAT(peer.delay_request_count - request_count,
+              testing::AllOf(testing::Gt(70), testing::Le(122)));
 }
 
 TEST_F(PtpServerTest, RetriesARefusalSlowlyAndACancellationAtOnce) {
@@ -80,7 +92,7 @@ TEST_F(PtpServerTest, UnlockedServerIsSilent) {
   PtpPeer& peer = use_only_peer();
   MockPtpState& state = peer.server.state;
   start_host();
-  for (const std::uint8_t clock_class : {0, 7, 13, 52, 248}) {
+  for (const auto clock_class : std::to_array<std::uint8_t>({0, 7, 13, 52, 248})) {
     state.clock_class = clock_class;
     EXPECT_EQ(count_exchanges(peer, 10s), 0);
     EXPECT_THAT(get_source().reason, HasSubstr("class is " + std::to_string(clock_class)));
@@ -153,10 +165,10 @@ TEST_F(PtpServerTest, CorrectionFieldOnlyWidensTheLimits) {
   PtpPeer& peer = use_only_peer();
   peer.server.state.correction = std::int64_t{1'000'000} << 16;
   synchronize_host();
-  EXPECT_NEAR(read_clock().get_bound_ns(), 12'000, 2'000);
+  EXPECT_NEAR(static_cast<double>(read_clock().get_bound_ns()), 12'000, 2'000);
   peer.server.state.correction = -(std::int64_t{30'000} << 16);
   run_for(3min);
-  EXPECT_NEAR(read_clock().get_bound_ns(), 42'000, 3'000);
+  EXPECT_NEAR(static_cast<double>(read_clock().get_bound_ns()), 42'000, 3'000);
 }
 
 TEST_F(PtpServerTest, HasOneVoteAndNoneInTheUndeclaredBound) {

@@ -223,7 +223,7 @@ def check_survey_runs_beside_the_daemon(directory: Path) -> None:
             start_ptp_server(stack, site, directory, f"network_transport {transport}")
             stack.enter_context(host.start_daemon())
             start_count = wait_for_exchanges(host)["exchange_count"]
-            result = run_program("curlewctl", "survey", host.config_path, "--duration=4s", "--json")
+            result = run_program("curlewctl", "survey", host.config_path, "--duration=6s", "--json")
             assert result.returncode == 0, result.stderr
             assert json.loads(result.stdout)["servers"][0]["exchange_count"] >= 8
             (source,) = host.query_json("sources")["sources"]
@@ -337,7 +337,7 @@ def check_survey_prints_valid_tables(directory: Path) -> None:
         client.wait_for_state("UNCALIBRATED")
         stack.enter_context(LockedPortProxy("mock1").serve_socket(directory / "proxy", client))
         environment = make_mock_environment(directory)
-        arguments = ("curlewctl", "survey", host.config_path, "--duration=5s")
+        arguments = ("curlewctl", "survey", host.config_path, "--duration=7s")
         result = run_program(*arguments, "--json", env=environment)
         assert result.returncode == 0, result.stderr
         for path in json.loads(result.stdout)["servers"][:2]:

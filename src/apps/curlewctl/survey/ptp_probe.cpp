@@ -1,6 +1,7 @@
 #include "apps/curlewctl/survey/ptp_probe.h"
 
 #include "ptp/port_conflict.h"
+#include "ptp/unicast_grant.h"
 
 namespace curlew {
 namespace {
@@ -17,8 +18,11 @@ PtpProbe::PtpProbe(const DaemonConfig& config, std::size_t server_index, Duratio
                    const TransportClocks& clocks, PathMeasurements& output)
     : server_(config.servers[server_index]),
       server_index_(server_index),
-      // The trains must not keep one phase to the Sync messages.
-      train_interval_(train_interval * 9 / 8),
+      // The trains keep to the granted rate, and must not keep one phase to the Sync messages.
+      train_interval_(
+          std::max(train_interval,
+                   kPtpTrainLength * decode_log_interval(server_.ptp.log_sync_interval)) *
+          9 / 8),
       clocks_(clocks),
       output_(output) {
   PtpSettings settings = server_.ptp;
