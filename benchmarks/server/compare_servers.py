@@ -4,8 +4,11 @@ import contextlib
 import json
 import os
 import statistics
+import tempfile
+from pathlib import Path
 
 from chrony import build_server_directives, start_chronyd
+from curlew_daemon import Host
 from curlew_server import start_curlew_server
 from programs import find_free_port, read_cpu_seconds, run_program
 from targets import format_target
@@ -69,6 +72,17 @@ def compare_lockstep_loss(servers: dict[str, tuple[int, int]]) -> None:
         print(f"  {name:26} {lost_count} lost{verdict}")
 
 
+def start_relay(stack: contextlib.ExitStack) -> tuple[int, int]:
+    """Returns the process ID and the port of a synchronized relay's server."""
+    origin = stack.enter_context(start_curlew_server("--local", "--threads", 1))
+    directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
+    host = Host(directory, [f"127.0.0.1:{origin.port}"], 'relay = true\nlog_level = "warn"')
+    stack.enter_context(host.start_daemon())
+    host.wait_for_rate()
+    server = stack.enter_context(start_curlew_server("--relay", host.runtime_directory))
+    return server.process.pid, server.port
+
+
 def main() -> None:
     with contextlib.ExitStack() as stack:
         port = find_free_port()
@@ -80,6 +94,7 @@ def main() -> None:
         for name in ["curlew-server --threads 1", "curlew-server"]:
             server = stack.enter_context(start_curlew_server("--local", *name.split()[1:]))
             servers[name] = (server.process.pid, server.port)
+        servers["curlew-server --relay"] = start_relay(stack)
         compare_throughput(servers, "Basic")
         compare_throughput(servers, "Interleaved", "--interleaved")
         compare_lockstep_loss(servers)

@@ -5,6 +5,7 @@
 #include <random>
 
 #include "audit/fleet_evidence.h"
+#include "audit/late_evidence_fixture.h"
 #include "estimator/bound/fault_model.h"
 #include "ntp/relay_identity.h"
 
@@ -123,6 +124,25 @@ TEST_F(RelayEvidenceTest, FalseDeclarationsOfRelaysLeaveTheBoundWithoutDeclarati
   for (const int minute : {5, 11, 25}) {
     EXPECT_EQ(is_doubted(minute), minute == 11);
     EXPECT_EQ(is_doubted(minute, FailureCause::kFalseDeclarations), minute != 11);
+  }
+}
+
+using RelayedHistoryTest = LateEvidenceTest;
+
+TEST_F(RelayedHistoryTest, TimeFromDeclaredRelaysNeedsDeclarations) {
+  records_undeclared_bound = true;
+  for (const bool is_declared : {false, true}) {
+    for (TestServer& server : servers) {
+      server.modify_reading = [is_declared](ReferenceReading& reading) {
+        reading.stratum = kRelayStratum;
+        reading.reference_id = encode_relay_identity({.rests_on_declaration = is_declared});
+      };
+    }
+    record_audited_minute();
+    const GradeDurations durations =
+        audit_history({true_time - 2min, true_time - 1min, 200us}).host.durations;
+    EXPECT_EQ(Duration{durations.get_duration(Grade::kProved)}, 1min);
+    EXPECT_EQ(Duration{durations.get_proved_without_declarations()}, is_declared ? 0min : 1min);
   }
 }
 
