@@ -72,5 +72,14 @@ A jump within twice the advertised root distance is no shift, because an honest 
 [successive-lies-end-answers](bug-successive-lies-end-answers.md), [liars-discard-prior](bug-liars-discard-prior.md), [liars-put-margin-on-honest-path](bug-liars-put-margin-on-honest-path.md),
 [round-trip-floor-never-rises](bug-round-trip-floor-never-rises.md), and the gap in [detour-swap-ends-answers](bug-detour-swap-ends-answers.md). A standing queue that precedes the start and then reverses stays a limit: its packets are those of a lie.
 
-The swarm's `liars` failures were of three kinds. Two are the last two rows of the first table: a margin that the liars switched on, and a previous bound that their shifts helped to drop. In the third,
-the host and the scorer's second estimator dropped different limits after a false alarm. The old failures were not traced again one by one.
+## The swarm's `liars` failures
+
+Twenty failing scenarios of the old rules ran again with one mechanism switched off at a time. All pass with the new ones.
+
+| Count | Passes without | Kind |
+| --- | --- | --- |
+| 13 | Margins, but not without dropping the previous bound | An honest path had a margin that the estimator without the liars did not give it. |
+| 7 | Either | The liars' shifts completed the f + 1 that dropped the previous bound, which had hidden a margin. |
+
+One of the next 6,700 scenarios had a third kind, without any shift. The first bound followed a long outage, so the first half of the window was empty when it next moved. The replay then learned no drift in advance, and the rate limits
+went from 15 to 45 ppm; the liars only changed by how much. The window now starts at its first exchange in that case (`KeepsTheRateLimitsOfABoundThatFollowsALongOutage`).

@@ -33,6 +33,21 @@ void run_bound(BoundEstimator& bound, ScriptedNetwork& network, Duration duratio
   EXPECT_EQ(bound.get_contradiction_count(), 0);
 }
 
+TEST(WindowMoveTest, KeepsTheRateLimitsOfABoundThatFollowsALongOutage) {
+  for (Duration outage = 200s; outage < 223s; outage += 4s) {
+    BoundDriver network({.server_count = 6});
+    network.set_on_all_paths(&ScriptedPath::is_reachable, false);
+    network.run_for(outage);
+    network.set_on_all_paths(&ScriptedPath::is_reachable, true);
+    network.run_for(3s);
+    for (int second = 0; second < 60; ++second) {
+      const double width_ppb = network.bound->max_rate.ppb - network.bound->min_rate.ppb;
+      network.run_for(1s);
+      ASSERT_LT(network.bound->max_rate.ppb - network.bound->min_rate.ppb, 1.1 * width_ppb);
+    }
+  }
+}
+
 struct PollResult {
   /// The share of the seconds after the first 10 minutes in which the bound was over 2 ms wide.
   double unanswered_share = 0;

@@ -247,6 +247,16 @@ void ExchangeLog::move_window(CounterTime min_start) {
     std::erase_if(round.exchanges,
                   [this](const Exchange& exchange) { return exchange.counter_send < start; });
   }
+  // A replay learns the drift from the window's first half, which an outage may have left empty.
+  const auto first =
+      std::ranges::find_if(rounds, [](const VoteRound& round) { return !round.exchanges.empty(); });
+  if (first != rounds.end() && inherited_bounds.empty()) {
+    const CounterTime first_send =
+        std::ranges::min(first->exchanges, {}, &Exchange::counter_send).counter_send;
+    if (first_send - start > rounds.back().counter - first_send) {
+      move_window(first_send);
+    }
+  }
 }
 
 void ExchangeLog::compact_rounds(Duration spacing, Duration max_span,

@@ -86,7 +86,7 @@ struct ExchangeLog {
   /// Renumbers the servers, and removes the exchanges of those that `state_indexes` lacks.
   void select_servers(const StateIndexes& state_indexes, std::size_t server_count);
 
-  /// Removes whatever precedes `min_start`.
+  /// Removes whatever precedes `min_start`, and a first half without exchanges.
   void move_window(CounterTime min_start);
 
   /// Merges rounds until they are `spacing` apart. The spacing is smaller near the first and the
