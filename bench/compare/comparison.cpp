@@ -28,7 +28,7 @@ Result<> check_scenario(const sim::Scenario& scenario) {
                             scenario.name);
   }
   for (const sim::Server& server : scenario.servers) {
-    if (server.kind != sim::SourceKind::kNtp) {
+    if (server.kind != sim::ServerKind::kNtp) {
       return make_input_error(R"({}: compare needs kind = "ntp" for server "{}")", scenario.name,
                               server.name);
     }

@@ -46,13 +46,13 @@ std::string format_configuration(const sim::Scenario& scenario,
     if (source.max_error) {
       write_duration("max_error", *source.max_error);
     }
-    if (source.kind == sim::SourceKind::kPhc) {
+    if (source.kind == sim::ServerKind::kPhc) {
       const std::filesystem::path path = make_tunnel_path(server.address);
       text << "phc = " << path << "\nptp4l_socket = " << path << '\n';
       continue;
     }
     text << "address = " << std::quoted(server.address.to_string())
-         << "\nprotocol = " << std::quoted(source.kind == sim::SourceKind::kPtp ? "ptp" : "ntp")
+         << "\nprotocol = " << std::quoted(source.kind == sim::ServerKind::kPtp ? "ptp" : "ntp")
          << '\n';
     write_duration("min_forward_delay", server.min_delays.forward);
     write_duration("min_reverse_delay", server.min_delays.reverse);

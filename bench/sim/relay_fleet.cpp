@@ -35,7 +35,7 @@ Scenario make_relay_fleet(const Scenario& scenario) {
       server.client_site_indexes = server.relay_client_site_indexes;
     }
     if (server.is_relay()) {
-      server.kind = SourceKind::kNtp;
+      server.kind = ServerKind::kNtp;
       server.polled_by = Pollers::kRelays;
     } else if (server.polled_by != Pollers::kAll) {
       server.polled_by = server.polled_by == Pollers::kRelays ? Pollers::kHosts : Pollers::kRelays;

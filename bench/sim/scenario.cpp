@@ -9,7 +9,7 @@ namespace curlew::sim {
 
 bool Server::is_subject_to(const Event& event) const {
   if (event.has_kind<ServerHoldover>()) {
-    return kind == SourceKind::kNtp;
+    return kind == ServerKind::kNtp;
   }
   if (event.has_kind<SourceUnlock>()) {
     return needs_max_error();
@@ -17,7 +17,7 @@ bool Server::is_subject_to(const Event& event) const {
   if (event.has_kind<KissReply>()) {
     return !needs_max_error();
   }
-  return kind != SourceKind::kPhc ||
+  return kind != ServerKind::kPhc ||
          !(event.is_network_effect() || event.has_kind<PollLockstep, FakeDelay>());
 }
 
@@ -25,7 +25,7 @@ bool Server::serves_site(std::size_t client_site_index) const {
   if (polled_by == Pollers::kRelays) {
     return false;
   }
-  return client_site_indexes.empty() && (is_relay() || kind == SourceKind::kPhc)
+  return client_site_indexes.empty() && (is_relay() || kind == ServerKind::kPhc)
              ? client_site_index == site_index
              : selects_index(client_site_indexes, client_site_index);
 }
@@ -96,7 +96,7 @@ const Link* Scenario::find_link(std::size_t site_index, std::size_t other_site_i
 }
 
 MinDelays Scenario::get_declared_delays(std::size_t site_index, std::size_t server_index) const {
-  if (servers[server_index].kind == SourceKind::kPhc) {
+  if (servers[server_index].kind == ServerKind::kPhc) {
     return {};
   }
   const Duration min_delay =

@@ -59,7 +59,7 @@ struct Site {
   std::size_t background_host_count = 0;
 };
 
-enum class SourceKind : std::uint8_t { kNtp, kRelay, kPtp, kPhc };
+enum class ServerKind : std::uint8_t { kNtp, kRelay, kPtp, kPhc };
 /// Which machines of its client sites poll a server.
 enum class Pollers : std::uint8_t { kAll, kHosts, kRelays };
 
@@ -80,7 +80,7 @@ struct Server {
   /// Both are in lower case, and empty by default.
   std::string group;
   std::string network;
-  SourceKind kind = SourceKind::kNtp;
+  ServerKind kind = ServerKind::kNtp;
   Pollers polled_by = Pollers::kAll;
   /// Replaces `client_site_indexes` for the relays, unless it is empty.
   std::vector<std::size_t> relay_client_site_indexes;
@@ -89,9 +89,9 @@ struct Server {
   /// What the hosts configure for a PTP server or a hardware clock.
   std::optional<Duration> max_error;
 
-  [[nodiscard]] bool is_relay() const { return kind == SourceKind::kRelay; }
+  [[nodiscard]] bool is_relay() const { return kind == ServerKind::kRelay; }
   [[nodiscard]] bool needs_max_error() const {
-    return kind == SourceKind::kPtp || kind == SourceKind::kPhc;
+    return kind == ServerKind::kPtp || kind == ServerKind::kPhc;
   }
   /// Whether the kind of `event` can affect this kind of source.
   [[nodiscard]] bool is_subject_to(const Event& event) const;

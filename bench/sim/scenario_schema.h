@@ -124,7 +124,7 @@ void visit_fields(auto& visitor, Server& server) {
                            20s, kRequired);
   }
   visitor.visit_duration("service_time", server.service_time, 0s, 1s);
-  if (server.kind == SourceKind::kNtp) {
+  if (server.kind == ServerKind::kNtp) {
     visitor.visit_boolean("fine_root_distance", server.fine_root_distance);
     visitor.visit_duration("min_dispersion", server.min_dispersion, 0s, 10s);
   }

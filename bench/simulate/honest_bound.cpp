@@ -26,7 +26,7 @@ constexpr Duration kMaxReplyAge = 8s;
 /// The two estimators reach a quorum, and let old exchanges expire, up to this far apart.
 constexpr Duration kWidthWindow = 30s;
 /// The page rounds each end outward.
-constexpr Duration kRoundingTolerance = 1us;
+constexpr Duration kPageRoundingTolerance = 1us;
 constexpr double kWidthTolerance = 1.1;
 
 /// Requires a source with an interval.
@@ -269,7 +269,7 @@ std::optional<Duration> HonestBound::compute_width(CounterTime counter) {
     recent_widths_.pop_front();
   }
   const Duration max_width = std::ranges::max(recent_widths_, {}, &RecentWidth::width).width;
-  return round_to_duration(kWidthTolerance * to_nanoseconds(max_width)) + kRoundingTolerance;
+  return round_to_duration(kWidthTolerance * to_nanoseconds(max_width)) + kPageRoundingTolerance;
 }
 
 }  // namespace curlew

@@ -38,7 +38,7 @@ void PtpNetwork::send_message(std::size_t path_index, ByteView message, sim::Sce
   Source& source = sources_.at(path_index);
   PtpDelivery request{path_index, Bytes(message.begin(), message.end())};
   sim::ScenarioTime arrival_time = now + kManagementDelay;
-  if (source.settings->kind == sim::SourceKind::kPtp) {
+  if (source.settings->kind == sim::ServerKind::kPtp) {
     const sim::ScenarioTime departure_time = source.network.draw_departure_time(now);
     request.transmit_counter = read_counter_(departure_time);
     arrival_time = source.network.draw_arrival(sim::Direction::kForward, departure_time).time;
@@ -117,7 +117,7 @@ void PtpNetwork::answer_request(const PtpDelivery& request, sim::ScenarioTime ti
   }
   const auto& message = std::get<Bytes>(request.contents);
   const UnixTime true_time = true_clock_.get_time(time);
-  if (source.settings->kind == sim::SourceKind::kPhc) {
+  if (source.settings->kind == sim::ServerKind::kPhc) {
     for (Bytes& reply : source.ptp4l.handle_message(message, true_time)) {
       send_to_host({request.path_index, std::move(reply)}, response.replays_packet, time);
     }
@@ -160,7 +160,7 @@ void PtpNetwork::send_to_host(PtpDelivery delivery, bool is_replayed,
     source.last_message = std::get<Bytes>(delivery.contents);
   }
   const sim::ScenarioTime arrival_time =
-      source.settings->kind == sim::SourceKind::kPhc
+      source.settings->kind == sim::ServerKind::kPhc
           ? departure_time + kManagementDelay
           : source.network.draw_arrival(sim::Direction::kReverse, departure_time).time;
   if (arrival_time >= departure_time + sim::kMaxPacketLifetime) {

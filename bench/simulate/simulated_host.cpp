@@ -473,7 +473,7 @@ void SimulatedHost::start_daemon() {
                                 .group = scenario_.servers[index].group});
     if (const sim::Server& server = scenario_.servers[index]; server.needs_max_error()) {
       settings.servers.back().kind =
-          server.kind == sim::SourceKind::kPtp ? SourceKind::kPtp : SourceKind::kPhc;
+          server.kind == sim::ServerKind::kPtp ? SourceKind::kPtp : SourceKind::kPhc;
       settings.servers.back().max_error = server.max_error;
     }
   }

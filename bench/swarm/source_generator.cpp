@@ -18,7 +18,7 @@ std::vector<std::size_t> list_site_indexes(const sim::Scenario& scenario) {
 void draw_ptp_sources(ParameterSampler& sampler, sim::Scenario& scenario) {
   for (const std::size_t index : sampler.draw_subset(scenario.servers.size())) {
     sim::Server& server = scenario.servers[index];
-    server.kind = sampler.draw_choice({sim::SourceKind::kPtp, sim::SourceKind::kPhc});
+    server.kind = sampler.draw_choice({sim::ServerKind::kPtp, sim::ServerKind::kPhc});
     server.max_error = std::max(server.error + std::chrono::abs(server.offset), Duration{100}) *
                        sampler.draw_choice({1, 1, 2, 10});
     if (server.client_site_indexes.empty()) {
@@ -43,7 +43,7 @@ void draw_relays(ParameterSampler& sampler, sim::Scenario& scenario) {
     scenario.servers.push_back({.name = fmt::format("r{}", index + 1),
                                 .site_index = is_spread ? index % scenario.sites.size() : 0,
                                 .client_site_indexes = list_site_indexes(scenario),
-                                .kind = sim::SourceKind::kRelay});
+                                .kind = sim::ServerKind::kRelay});
   }
 }
 

@@ -152,8 +152,7 @@ TEST(SimulatedRelayTest, GetsShiftMarginForLieButNotForMovingInterval) {
   for (const std::string_view fault :
        {"duration = '70s', kind = 'loss', probability = 1", "duration = '70s', kind = 'pause'",
         "duration = '3m', kind = 'route_change', forward = '600us'",
-        "duration = '3m', kind = 'congestion', direction = 'reverse', standing = '500us', ramp = "
-        "'1m'",
+        "duration='3m', kind='congestion', direction='reverse', standing='500us', ramp='1m'",
         "duration = '2s', kind = 'restart', mode = 'reboot', disk = 'empty'"}) {
     EXPECT_EQ(measure_max_shift_margin(
                   fmt::format("{{at = '4m', relays = ['r1', 'r2', 'r3'], {}}},"

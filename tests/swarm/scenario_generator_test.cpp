@@ -69,7 +69,7 @@ TEST(ScenarioGeneratorTest, KeepsLiarsAndFalseDeclarationsWithinToleranceInEvery
 }
 
 TEST(ScenarioGeneratorTest, KeepsHostsAndRelaysInsideFaultModelWithNearSources) {
-  std::set<sim::SourceKind> source_kinds;
+  std::set<sim::ServerKind> source_kinds;
   std::set<std::string_view> relay_faults;
   std::size_t unlock_count = 0;
   for (std::size_t index = 0; index < 300; ++index) {
