@@ -6,6 +6,7 @@ const HEADLINE_LABELS = [
   "Within 50 us",
   "Recorded within 50 us",
   "Bound within 50 us",
+  "Refined within 50 us",
   "Answered",
   "Coverage, worst host",
   "Error, us (p99.9)",
