@@ -46,12 +46,10 @@ DriftInterval BoundHistory::measure_drift(const TimeInterval& bound,
     }
     // The slopes from a convex hull fall up to the tangent point, and then rise.
     const auto indexes = std::views::iota(std::size_t{0}, count - 1);
-    return get_slope_from(std::ranges::partition_point(indexes,
-                                                       [&](std::size_t index) {
-                                                         return get_slope_from(index + 1) <
-                                                                get_slope_from(index);
-                                                       }) -
-                          indexes.begin());
+    const auto tangent = std::ranges::partition_point(indexes, [&](std::size_t index) {
+      return get_slope_from(index + 1) < get_slope_from(index);
+    });
+    return get_slope_from(static_cast<std::size_t>(tangent - indexes.begin()));
   };
   const CounterTime now = integrator.get_counter();
   return integrator.get_drift().intersect_with({-find_min_slope(hulls_.high, {now, bound.low}, -1),
