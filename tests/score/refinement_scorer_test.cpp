@@ -26,10 +26,11 @@ class RefinementScorerTest : public ScorerFixture {
       record_probe(probe);
       scorer.record_probe(probe, counter, tally);
       if (has_history) {
-        scorer.add_block({.counter_identity = {"machine", "boot", "table", 1'000'000'000},
-                          .spans = {{counter, counter + 1'000'000'000,
-                                     build_segment({counter}, publication, 1)}}},
-                         tally);
+        HistoryBlock block;
+        block.counter_identity.nominal_ticks_per_second = 1'000'000'000;
+        block.spans.push_back(
+            {counter, counter + 1'000'000'000, build_segment({counter}, publication, 1)});
+        scorer.add_block(block, tally);
       }
     }
     scorer.flush_probes(tally);
