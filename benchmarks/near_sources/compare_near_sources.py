@@ -84,9 +84,9 @@ def simulate_scenario(scenario: Table, options: list[str]) -> Table:
             "".join(f"{key} = {format_toml_value(value)}\n" for key, value in scenario.items()),
             encoding="utf-8",
         )
-        command = [BUILD_DIRECTORY / "bin/curlew-bench", "simulate", path, "--json", *options]
+        command = [str(BUILD_DIRECTORY / "bin/curlew-bench"), "simulate", str(path), "--json"]
         result = subprocess.run(
-            [*command, "--results", Path(directory) / "results.db"],
+            [*command, *options, "--results", f"{directory}/results.db"],
             capture_output=True,
             text=True,
             check=False,

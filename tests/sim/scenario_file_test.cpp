@@ -21,8 +21,10 @@ std::string get_event_error(const std::string& events) {
 }
 
 std::string get_error_after_edit(std::string_view old_text, std::string_view new_text) {
-  std::string text = make_scenario_text("duration = '1h'");
-  return get_error(text.replace(text.find(old_text), old_text.size(), new_text));
+  const std::string text = make_scenario_text("duration = '1h'");
+  const std::size_t index = text.find(old_text);
+  return get_error(
+      fmt::format("{}{}{}", text.substr(0, index), new_text, text.substr(index + old_text.size())));
 }
 
 Scenario load_storm() {

@@ -68,6 +68,21 @@ TEST(ScenarioGeneratorTest, KeepsLiarsAndFalseDeclarationsWithinToleranceInEvery
   EXPECT_GT(false_declaration_count, 10);
 }
 
+bool has_only_tolerated_liars(const sim::Scenario& scenario) {
+  for (std::size_t host_index = 0; host_index < scenario.get_host_count(); ++host_index) {
+    const sim::LiarCounter counter(scenario, host_index);
+    const std::size_t limit = scenario.get_liar_limit(scenario.get_site_index(host_index));
+    for (std::size_t vote_index = 0; vote_index < counter.get_vote_count(); ++vote_index) {
+      for (const sim::TimeSpan lie : counter.get_lies(vote_index)) {
+        if (counter.count_liars(lie.start, kLiarWindow) > limit) {
+          return false;
+        }
+      }
+    }
+  }
+  return true;
+}
+
 TEST(ScenarioGeneratorTest, KeepsHostsAndRelaysInsideFaultModelWithNearSources) {
   std::set<sim::ServerKind> source_kinds;
   std::set<std::string_view> relay_faults;
@@ -88,18 +103,9 @@ TEST(ScenarioGeneratorTest, KeepsHostsAndRelaysInsideFaultModelWithNearSources) 
         relay_faults.insert(sim::get_kind_name(event));
       }
     }
-    for (const sim::Scenario& tier :
-         {scenario, scenario.has_relays() ? sim::make_relay_fleet(scenario) : sim::Scenario{}}) {
-      for (std::size_t host_index = 0; host_index < tier.get_host_count(); ++host_index) {
-        const sim::LiarCounter counter(tier, host_index);
-        const std::size_t limit = tier.get_liar_limit(tier.get_site_index(host_index));
-        for (std::size_t vote_index = 0; vote_index < counter.get_vote_count(); ++vote_index) {
-          for (const sim::TimeSpan lie : counter.get_lies(vote_index)) {
-            ASSERT_LE(counter.count_liars(lie.start, kLiarWindow), limit) << scenario.name;
-          }
-        }
-      }
-    }
+    ASSERT_TRUE(has_only_tolerated_liars(scenario)) << scenario.name;
+    ASSERT_TRUE(!scenario.has_relays() || has_only_tolerated_liars(sim::make_relay_fleet(scenario)))
+        << scenario.name;
   }
   EXPECT_EQ(source_kinds.size(), 4);
   EXPECT_GT(unlock_count, 50);
