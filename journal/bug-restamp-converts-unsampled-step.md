@@ -10,8 +10,9 @@
 | Sample sooner | The daemon already samples when the report wakes it. Only a step that is undone within that latency, or during a pause, has no sample. |
 | Keep the timer while the service is stopped, with `FileDescriptorStorePreserve` | It needs systemd 254, and Debian 12 has 252. Each small correction during a stop would also void the whole history. |
 
-**A capture that is wholly on TAI** has no reversal, but its file's modification time is a system time. A last packet that is 3 to 38 s after it is now refused. A file that was
-written over 34 s after its last packet, as by `cp` without `-p`, equals a capture of system times from 37 s later, and remains a limit.
+**A capture that is wholly on TAI** has no reversal, but its file's modification time is a system time. A last packet that is 3 to 38 s after it now gives a warning.
+The first version refused such a file. That cost right captures every interval: `rsync -a` gives a growing file the time from its file list and the contents from its transfer,
+an FTP listing rounds the time to the minute, and a file server uses its own clock. Their bytes and times equal those of a capture on TAI, so this remains a limit.
 
 **Found by:** a model, from the limits that the documents of 0.4.0 recorded.
 

@@ -27,9 +27,9 @@ class CaptureStampReader final : public StampReader {
     const bool has_packet = next_packet_ && *next_packet_;
     const std::int64_t time_ns = has_packet ? (*next_packet_)->time_ns : 0;
     CURLEW_RETURN_IF_ERROR(history_.load_window(time_ns, catalog_.get_window_duration()));
-    CURLEW_RETURN_IF_ERROR(scan_packets());
     get_summary().host_name = history_.get_host_name();
     get_summary().warnings = history_.take_defects();
+    CURLEW_RETURN_IF_ERROR(scan_packets());
     InputOrigin origin{.source = history_.get_state_directory(), .capture_start_ns = time_ns};
     if (has_packet) {
       // A packet's block in pcapng adds 32 bytes, padding and options.
@@ -109,11 +109,13 @@ class CaptureStampReader final : public StampReader {
         reversals_.add_packet(number, packet->interface_index, packet->time_ns);
       }
     }
-    if (const auto cause =
-            detector.find_refusal_cause(steps, file.get_raw_input().get_modification_ns())) {
-      has_mixed_clocks_ = true;
-      get_summary().errors.push_back(
-          fmt::format("{}: no packet has an interval: {}", file.get_path(), *cause));
+    has_mixed_clocks_ = detector.has_mixed_clocks(steps);
+    if (has_mixed_clocks_) {
+      get_summary().errors.push_back(fmt::format("{}: no packet has an interval: {}",
+                                                 file.get_path(), MixedClockDetector::kCause));
+    } else if (detector.may_be_tai(steps, file.get_raw_input().get_modification_ns())) {
+      get_summary().warnings.push_back(
+          fmt::format("{}: {}", file.get_path(), MixedClockDetector::kTaiWarning));
     }
     if (!read_result && read_result.error().kind == ErrorKind::kFailure) {
       return tl::unexpected(read_result.error());

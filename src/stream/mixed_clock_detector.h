@@ -11,12 +11,20 @@
 
 namespace curlew {
 
-/// Finds a capture with timestamps from a NIC's clock on TAI. Among system times, they go back by
-/// the TAI offset, less any idle time, without a step of the system clock. At the end of a file,
-/// they follow its modification time, which is a system time. No timestamp shows which clock it is
-/// from, so the result applies to all packets.
+/// Finds a capture in which some timestamps are from a NIC's clock on TAI, and the others from the
+/// system clock. Its times go back by the TAI offset, less any idle time, without a step of the
+/// system clock. No timestamp shows which clock it is from, so the result applies to all packets.
 class MixedClockDetector {
  public:
+  static constexpr std::string_view kCause =
+      "the timestamps go back by about 37 s, or after a jump ahead by that much, and the history "
+      "has no such step, so they may be from two clocks: the system clock, and a NIC's clock on "
+      "TAI with tcpdump -j adapter_unsynced; capture with -j host, or split a concatenated capture";
+  static constexpr std::string_view kTaiWarning =
+      "the last timestamp is 3 to 38 s after the file's modification time; if the timestamps are "
+      "from a NIC's clock on TAI, as with tcpdump -j adapter_unsynced, every time is 37 s late, so "
+      "capture with -j host";
+
   /// Packets are added in the order of the file.
   void add_packet(std::size_t interface_index, std::int64_t time_ns) {
     has_several_interfaces_ |= interface_index != 0;
@@ -36,28 +44,17 @@ class MixedClockDetector {
     }
   }
 
-  /// Returns why the timestamps may not be system times. `steps` is from the history of the
-  /// capture's host, and `modification_ns` from its file.
-  [[nodiscard]] std::optional<std::string_view> find_refusal_cause(
-      const ClockStepIndex& steps, std::optional<std::int64_t> modification_ns) const {
-    if (has_mixed_clocks(steps)) {
-      return "the timestamps go back by about 37 s, or after a jump ahead by that much, and the "
-             "history has no such step, so they may be from two clocks: the system clock, and a "
-             "NIC's clock on TAI with tcpdump -j adapter_unsynced; capture with -j host, or split "
-             "a concatenated capture";
-    }
-    if (const std::int64_t lead_ns = last_time_ns_ - modification_ns.value_or(last_time_ns_);
-        lead_ns >= kMinLeadNs && lead_ns <= kMaxOffsetNs &&
-        !steps.is_sampled_step(last_time_ns_, *modification_ns)) {
-      return "the last timestamp is 3 to 38 s after the file's modification time, and the history "
-             "has no such step, so the timestamps may be from a NIC's clock on TAI, as with "
-             "tcpdump -j adapter_unsynced; capture with -j host, or touch the file if its file "
-             "server's clock was behind";
-    }
-    return std::nullopt;
+  /// Returns whether the last timestamp follows the file's modification time as TAI would. That is
+  /// no proof: a copy of a growing file, a rounded time and a file server's clock do the same.
+  [[nodiscard]] bool may_be_tai(const ClockStepIndex& steps,
+                                std::optional<std::int64_t> modification_ns) const {
+    const std::int64_t file_time_ns = modification_ns.value_or(last_time_ns_);
+    const std::int64_t lead_ns = last_time_ns_ - file_time_ns;
+    return lead_ns >= kMinLeadNs && lead_ns <= kMaxOffsetNs &&
+           !steps.is_sampled_step(last_time_ns_, file_time_ns);
   }
 
- private:
+  /// `steps` is from the history of the capture's host.
   [[nodiscard]] bool has_mixed_clocks(const ClockStepIndex& steps) const {
     // The history may explain one jump and its reversal by an unsampled step. Every packet between
     // them then gets no interval, which is also right for TAI.
@@ -71,6 +68,7 @@ class MixedClockDetector {
            });
   }
 
+ private:
   struct Jump {
     std::int64_t from_ns = 0;
     std::int64_t to_ns = 0;

@@ -82,25 +82,27 @@ def test_no_interval_for_a_mix_of_system_times_and_tai(
 
 @pytest.mark.parametrize("command", ["merge", "restamp"])
 @pytest.mark.parametrize(
-    ("offset_ns", "write_delay_ns", "is_refused"),
+    ("offset_ns", "write_delay_ns", "has_warning"),
     [
         pytest.param(TAI_OFFSET_NS, 0, True, id="busy"),
         pytest.param(TAI_OFFSET_NS, 30 * SECOND_NS, True, id="closed_later"),
         pytest.param(0, -2 * SECOND_NS, False, id="rounded"),
+        pytest.param(0, -5 * SECOND_NS, True, id="copied_while_growing"),
+        pytest.param(0, -TAI_OFFSET_NS, True, id="rounded_to_the_minute"),
         pytest.param(TAI_OFFSET_NS, 60 * SECOND_NS, False, id="documented_limit"),
     ],
 )
-def test_modification_time_shows_a_capture_that_is_wholly_on_tai(
-    tmp_path: Path, command: str, offset_ns: int, write_delay_ns: int, is_refused: bool
+def test_modification_time_warns_of_tai_and_costs_no_interval(
+    tmp_path: Path, command: str, offset_ns: int, write_delay_ns: int, has_warning: bool
 ) -> None:
     write_history(tmp_path, Block(0, 100))
     packets = [(START_NS + offset_ns + index, make_frame("")) for index in range(3)]
     (tmp_path / "feed").write_bytes(encode_pcap(packets))
     os.utime(tmp_path / "feed", ns=(0, START_NS + write_delay_ns))
     result = run_program("curlewctl", command, *OPTIONS, "feed", cwd=tmp_path)
-    assert (result.returncode, "TAI" in result.stderr) == (2 * is_refused, is_refused)
+    assert (result.returncode, "TAI" in result.stderr) == (0, has_warning)
     rows = csv.DictReader(result.stdout.splitlines())
-    assert any(row["time_ns"] + row["wide_earliest_ns"] for row in rows) != is_refused
+    assert [bool(row["time_ns"] + row["wide_earliest_ns"]) for row in rows] == [True] * 3
 
 
 @pytest.mark.parametrize("command", ["merge", "restamp"])
