@@ -29,10 +29,25 @@ Result<VmClockMonitor> VmClockMonitor::open_device(const std::filesystem::path& 
 }
 
 void VmClockMonitor::attach_page(ClockPage& page, bool is_same_counter, CounterTicks now) {
+  page_ = &page;
   record_ = const_cast<VmClockRecord*>(&get_vmclock_record(page));
-  if (has_device() && is_same_counter && read_vmclock_path(page) == path_) {
-    return;
+  if (const std::string earlier_path = read_vmclock_path(page);
+      is_same_counter && !earlier_path.empty()) {
+    if (has_device() && earlier_path == path_) {
+      return;
+    }
+    // A migration can also have removed the device.
+    const DisruptionMarker marker = map_disruption_marker(earlier_path);
+    has_inherited_disruption_ =
+        !marker || SharedMemory::load(*marker) != record_->disruption_marker;
   }
+  if (!has_inherited_disruption_) {
+    reset_record(now);
+  }
+}
+
+void VmClockMonitor::reset_record(CounterTicks now) {
+  ClockPage& page = *page_;
   SharedMemory::store(page.writer_state, page.writer_state & ~kVmClockFlag);
   if (has_device()) {
     for (std::size_t index = 0; index < record_->device_path.size(); ++index) {

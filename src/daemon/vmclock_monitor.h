@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <optional>
 #include <string>
+#include <utility>
 
 #include "client/vmclock.h"
 #include "common/result.h"
@@ -21,8 +22,9 @@ class VmClockMonitor {
   /// Says why the default device, which exists, is not used. Otherwise empty.
   [[nodiscard]] const std::string& get_warning() const { return warning_; }
 
-  /// `page` starts a writable mapping, with room for the record if has_device(), and outlives the
-  /// monitor. Keeps the record of an earlier daemon if `is_same_counter` and it names this device.
+  /// `page` starts a writable mapping of kClockPageFileSize bytes, and outlives the monitor. If
+  /// `is_same_counter`, the first check_marker() reports a disruption since an earlier daemon's
+  /// last check, also of another device. That call must precede the claim of the page.
   void attach_page(ClockPage& page, bool is_same_counter, CounterTicks now);
 
   /// If the marker has changed, calls `end_answers` with the first counter value that may follow
@@ -30,6 +32,10 @@ class VmClockMonitor {
   /// read.
   template <typename EndAnswers>
   void check_marker(CounterTicks now, const EndAnswers& end_answers) {
+    if (std::exchange(has_inherited_disruption_, false)) [[unlikely]] {
+      end_answers(record_->verified_counter + kCheckTicks);
+      reset_record(now);
+    }
     if (!has_device()) {
       return;
     }
@@ -46,8 +52,13 @@ class VmClockMonitor {
   /// Puts the end of the answers after a save of the same event, which it must supersede.
   static constexpr CounterTicks kCheckTicks = 16;
 
+  void reset_record(CounterTicks now);
+
   std::string path_;
   DisruptionMarker marker_;
+  /// The record names another device, which has a new marker or can no longer be mapped.
+  bool has_inherited_disruption_ = false;
+  ClockPage* page_ = nullptr;
   VmClockRecord* record_ = nullptr;
   std::string warning_;
 };

@@ -178,6 +178,7 @@ class Timekeeper {
   void schedule_update(Duration delay);
   void schedule_update_before_expiry(Duration max_interval);
   void check_contradictions(const EstimatorDiagnostics& diagnostics);
+  void restore_unattended_page();
   void restore_guards(const HostSettings& settings, const ResumePlan& plan);
   void record_segment(const Segment& segment);
   [[nodiscard]] bool apply_guards(UnixTime time);
@@ -187,7 +188,8 @@ class Timekeeper {
   [[nodiscard]] bool is_saved_bound_superseded(CounterTime saved_counter);
   [[nodiscard]] static bool can_answer_after(const Estimate& estimate, Duration delay);
   [[nodiscard]] bool is_inherited_segment_better(const Estimate& estimate) const;
-  void end_inherited_segment_at_dispute();
+  void end_inherited_segment_at_ceiling();
+  void end_inherited_segment_before(UnixTime end_time);
   void check_unattended_page(const Bound& bound);
   [[nodiscard]] bool ignores_leap_second(const Segment& segment) const;
   [[nodiscard]] std::optional<RelayState> find_relay_state(const Estimate& estimate);

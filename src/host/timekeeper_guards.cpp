@@ -7,9 +7,7 @@
 
 namespace curlew {
 
-void Timekeeper::restore_guards(const HostSettings& settings, const ResumePlan& plan) {
-  jump_guard_ = JumpGuard(settings.guards);
-  const UnixTime page_time = get_start_time(publisher_.get_segment());
+void Timekeeper::restore_unattended_page() {
   // The previous daemon may have died after it ended the answers, and before it had a new bound.
   if (const Segment* segment = publisher_.find_newest_segment([](const Segment& candidate) {
         return candidate.span_ticks != 0 || !has_estimate(candidate);
@@ -19,6 +17,12 @@ void Timekeeper::restore_guards(const HostSettings& settings, const ResumePlan& 
         has_restored_bound_ ? estimator_->update_estimate(now_) : std::nullopt;
     unattended_page_ = {*segment, estimate ? estimate->bound.fresh_until : CounterTime::min()};
   }
+}
+
+void Timekeeper::restore_guards(const HostSettings& settings, const ResumePlan& plan) {
+  jump_guard_ = JumpGuard(settings.guards);
+  const UnixTime page_time = get_start_time(publisher_.get_segment());
+  restore_unattended_page();
   if (plan.calibration != nullptr) {
     // A page that was reset shows a backward jump of the counter that did not reach the last save.
     ResumePlan page_plan = plan;

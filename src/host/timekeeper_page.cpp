@@ -27,6 +27,9 @@ void Timekeeper::update_page() {
   // Unless the page ends up with a lasting answer, each exchange is a chance to get one.
   exchange_deadline_ = now_;
   timer_deadline_ = CounterTime::max();
+  if (has_inherited_segment_) [[unlikely]] {
+    end_inherited_segment_at_ceiling();
+  }
   std::optional<Estimate> estimate = estimator_->update_estimate(now_);
   if (!estimate) {
     handle_missing_estimate();
@@ -75,7 +78,10 @@ void Timekeeper::handle_missing_estimate() {
              has_inherited_segment_ && now_ < deadline) {
     withholding_limit_ = ServiceLimit::kNoQuorum;
     timer_deadline_ = deadline;
-    end_inherited_segment_at_dispute();
+    if (const std::optional<UnixTime> disputed_time =
+            leap_tracker_.find_disputed_time(get_start_time(publisher_.get_segment()), now_)) {
+      end_inherited_segment_before(*disputed_time);
+    }
   } else {
     if (published_estimate_) {
       alarms_.raise_alarm(AlarmKind::kQuorumLost, get_description(ServiceLimit::kNoQuorum));
@@ -84,17 +90,28 @@ void Timekeeper::handle_missing_estimate() {
   }
 }
 
-/// The page, not a timer, holds that end, so that it also applies after a crash.
-void Timekeeper::end_inherited_segment_at_dispute() {
-  // Covers the counter's frequency error since the start of a segment that crosses a month end.
-  constexpr Duration kRateMargin = std::chrono::milliseconds{100};
-  const Segment& segment = publisher_.get_segment();
-  const UnixTime start_time = get_start_time(segment);
-  const std::optional<UnixTime> disputed_time = leap_tracker_.find_disputed_time(start_time, now_);
-  if (!disputed_time) {
+/// The previous daemon may not have had `durable_ceiling`.
+void Timekeeper::end_inherited_segment_at_ceiling() {
+  // The ceiling is 0 until a calibration has been read or saved.
+  const UnixTime ceiling = jump_guard_.get_answer_ceiling().value_or(UnixTime{});
+  if (ceiling == UnixTime{} || !has_answer()) {
     return;
   }
-  const Duration span = std::max(*disputed_time - start_time - kRateMargin, Duration::zero());
+  const Segment& segment = publisher_.get_segment();
+  const UnixTime end_time{Duration{
+      find_successor_start(segment, segment.start_counter + segment.span_ticks).min_time_ns}};
+  if (const UnixTime page_ceiling = leap_tracker_.to_utc(ceiling); end_time > page_ceiling) {
+    end_inherited_segment_before(page_ceiling);
+  }
+}
+
+/// The page, not a timer, holds that end, so that it also applies after a crash.
+void Timekeeper::end_inherited_segment_before(UnixTime end_time) {
+  // Covers the counter's frequency error since the start of the segment.
+  constexpr Duration kRateMargin = std::chrono::milliseconds{100};
+  const Segment& segment = publisher_.get_segment();
+  const Duration span =
+      std::max(end_time - get_start_time(segment) - kRateMargin, Duration::zero());
   if (const CounterTicks end_counter = segment.start_counter + scale_.to_ticks(span);
       is_counter_before(now_ticks_, end_counter)) {
     publisher_.shorten_segment(end_counter);

@@ -156,6 +156,25 @@ TEST_F(JumpInvariantTest, DurableCeilingKeepsTheOrderAfterTheDiskHasFailed) {
   }
 }
 
+TEST_F(JumpInvariantTest, DurableCeilingAlsoEndsTheSegmentOfADaemonWithoutIt) {
+  for (const Duration downtime : {1s, 40s}) {
+    settings.guards.requires_durable_ceiling = false;
+    disk.set_fault_mode(std::nullopt);
+    restart_host();
+    run_for(1min);
+    kill_host();
+    disk.set_fault_mode(sim::DiskFaultMode::kError);
+    run_for(downtime);
+    ASSERT_TRUE(read_clock().has_time());
+    settings.guards.requires_durable_ceiling = true;
+    start_host();
+    run_for(5ms);
+    kill_host();
+    run_for(30s);
+    EXPECT_FALSE(read_clock().has_time());
+  }
+}
+
 TEST_F(JumpInvariantTest, DurableCeilingCostsAnswersOnlyWhileSavesFail) {
   settings.guards.requires_durable_ceiling = true;
   reboot_machine(1h);

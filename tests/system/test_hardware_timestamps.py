@@ -17,7 +17,8 @@ from checked_readers import start_checked_readers
 from chrony import start_chronyd
 from curlew_daemon import Host, start_local_servers
 from curlew_server import start_curlew_server
-from programs import BUILD_DIRECTORY, run_program, wait_until
+from namespaces import requires_mount_namespace, wrap_in_mounts
+from programs import BUILD_DIRECTORY, build_command, run_program, wait_until
 
 # The mock's latency between a software timestamp and the wire.
 HOST_LATENCY_NS = 100_000
@@ -171,6 +172,25 @@ def test_virtual_clock_keeps_undone_steps_out_of_the_answers(
         readers.wait_for_answers()
         readers.check_totals()
         assert host.query_json("status")["contradiction_count"] == 0
+
+
+@requires_mount_namespace
+def test_virtual_clock_is_refused_on_a_bond_with_several_members(
+    tmp_path: Path, mock_environment: dict[str, str], addresses: list[str]
+) -> None:
+    settings = 'hardware_timestamps = ["bond0"]\nvirtual_clock = "/dev/ptp102"\n'
+    host = Host(tmp_path, addresses, settings)
+    check_command = build_command("curlewctl", "check-nic", host.config_path)
+    preload = f"LD_PRELOAD={mock_environment.pop('LD_PRELOAD')}"
+    command = wrap_in_mounts(
+        {tmp_path / "net": Path("/sys/class/net")}, ["env", preload, *check_command]
+    )
+    message = "virtual_clock needs one physical interface, got mock0, mock1"
+    for member, is_refused in (("mock0", False), ("mock1", True)):
+        (tmp_path / "net/bond0" / f"lower_{member}").mkdir(parents=True)
+        result = run_program(*command, env=mock_environment)
+        assert ("needs one physical interface" in result.stderr) == is_refused
+    assert (result.returncode, message in result.stderr) == (1, True)
 
 
 def test_clock_of_another_interface_gives_software_timestamps(

@@ -87,6 +87,29 @@ def test_disruption_without_a_daemon_ends_the_holdover_and_the_saved_bound(tmp_p
             daemon.kill()
 
 
+@pytest.mark.parametrize("event", ["none", "disruption", "removal"])
+@pytest.mark.parametrize("new_setting", ["", 'vmclock = "other"'], ids=["without", "other"])
+def test_restart_without_the_device_notices_a_disruption_of_the_downtime(
+    tmp_path: Path, event: str, new_setting: str
+) -> None:
+    for name in ("vmclock", "other"):
+        write_vmclock(tmp_path / name)
+    with start_local_servers(3) as addresses:
+        host = Host(tmp_path, addresses, 'vmclock = "vmclock"')
+        with start_calibrated_daemon(host):
+            wait_until((host.state_directory / "calibration").exists, "a save")
+    if event == "disruption":
+        disrupt_counter(host)
+    elif event == "removal":
+        (tmp_path / "vmclock").unlink()
+    # The servers are gone, so only the page or a saved bound could give an answer.
+    host = Host(tmp_path, addresses, new_setting)
+    with host.start_daemon() as daemon:
+        host.wait_for_status(process_id=daemon.pid)
+        timestamp_ns = curlew.Clock(host.runtime_directory).get_commit_timestamp()
+        assert (timestamp_ns is not None) == (event == "none")
+
+
 def test_restart_and_restored_page_keep_the_marker(host: Host) -> None:
     clock = curlew.Clock(host.runtime_directory)
     with start_calibrated_daemon(host):
