@@ -211,7 +211,7 @@ Clock::Attachments& Clock::get_attachments() const noexcept {
 PageState Clock::attach_page() const {
   const CancellationDeferral deferral;
   // Later reads then need no system call for the offsets of the time namespace.
-  std::ignore = read_suspended_ns();
+  refresh_suspended_ns();
   const PageState state = get_attachments().attach_page();
   store_current_page();
   return state;

@@ -1,7 +1,7 @@
 // The calls that order instants by the proved interval, at any width.
 
 #include <algorithm>
-#include <thread>
+#include <ctime>
 
 #include "client/cancellation_deferral.h"
 #include "client/recorded_span.h"
@@ -85,8 +85,10 @@ bool Clock::wait_until_passed(std::int64_t time_ns,
     if (gap_ns > kSpinDuration.count()) {
       const std::chrono::nanoseconds sleep_duration(
           std::min<std::uint64_t>(gap_ns - kSpinDuration.count(), kMaxSleepDuration.count()));
+      const timespec request{.tv_nsec = std::min(sleep_duration, timeout - elapsed).count()};
       const CancellationDeferral deferral;
-      std::this_thread::sleep_for(std::min(sleep_duration, timeout - elapsed));
+      // sleep_for() would continue after each signal, and add the timer slack each time.
+      ::nanosleep(&request, nullptr);
     }
   }
 }

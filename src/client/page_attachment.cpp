@@ -107,14 +107,20 @@ bool PageAttachment::is_safe_successor(const PageAttachment& successor) const {
     end_counter -=
         std::min(get_check_interval_ticks(old_page), end_counter - last_segment.start_counter);
   }
-  // A page without an answer still keeps the order with the time that it has recorded.
+  const std::int64_t min_time_ns = find_successor_start(last_segment, end_counter).min_time_ns;
+  if (reading.has_time()) {
+    return reading.time_ns >= min_time_ns;
+  }
+  // A page without an answer keeps the order with the time that it has recorded. One that has never
+  // answered, as behind a detour, can still prove that `min_time_ns` has passed.
   const ClockPage& new_page = successor.get_page();
-  const std::int64_t time_ns =
-      reading.has_time()
-          ? reading.time_ns
-          : SharedMemory::load(
-                new_page.get_segment(SharedMemory::load(new_page.head) / 2).start_time_ns);
-  return time_ns >= find_successor_start(last_segment, end_counter).min_time_ns;
+  const RecordedTime time =
+      find_recorded_span(new_page, reading.counter, successor.find_evidence_limit())
+          .evaluate_counter(reading.counter);
+  return (time.has_interval() && time.earliest_ns >= min_time_ns) ||
+         SharedMemory::load(
+             new_page.get_segment(SharedMemory::load(new_page.head) / 2).start_time_ns) >=
+             min_time_ns;
 }
 
 bool PageAttachment::is_deleted() const {

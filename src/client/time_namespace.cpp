@@ -11,6 +11,7 @@
 #include <charconv>
 #include <cstdlib>
 #include <string_view>
+#include <tuple>
 
 #include "client/cancellation_deferral.h"
 #include "client/clock_sample.h"
@@ -41,6 +42,7 @@ struct NamespaceOffsets {
 /// difference when /proc said so.
 std::atomic<std::int64_t> boot_lead_offset_ns = 0;
 std::atomic<std::int64_t> checked_boot_lead_ns = 0;
+std::atomic<bool> has_offset_read_failed = false;
 
 /// The suspended time is valid while the coarse clocks have this difference.
 struct SuspendCache {
@@ -136,11 +138,13 @@ std::optional<NamespaceOffsets> read_offsets_from_proc() {
       [] { return read_posix_clock_ns(CLOCK_MONOTONIC); },
       [] { return read_posix_clock_ns(CLOCK_BOOTTIME); }, kMaxAttemptCount, kMaxReadNs);
   const std::int64_t lead_ns = boot_time_ns - static_cast<std::int64_t>(monotonic_ns.latest);
-  if (std::abs(lead_ns - checked_boot_lead_ns) > kMinSuspendNs / 2) {
+  if (std::abs(lead_ns - checked_boot_lead_ns) > kMinSuspendNs / 2 || has_offset_read_failed) {
     // A process that has lost /proc, as after chroot(2), keeps the offsets that it knows.
-    if (const std::optional<NamespaceOffsets> offsets = read_offsets_from_proc()) {
+    const std::optional<NamespaceOffsets> offsets = read_offsets_from_proc();
+    if (offsets) {
       boot_lead_offset_ns = offsets->boot_time_ns - offsets->monotonic_ns;
     }
+    has_offset_read_failed = !offsets;
     checked_boot_lead_ns = lead_ns;
   }
   return lead_ns - boot_lead_offset_ns;
@@ -185,6 +189,11 @@ std::int64_t read_suspended_ns() noexcept {
     suspend_cache.clock_difference_ns = difference_ns;
   }
   return suspend_cache.suspended_ns;
+}
+
+void refresh_suspended_ns() noexcept {
+  suspend_cache.clock_difference_ns = INT64_MIN;
+  std::ignore = read_suspended_ns();
 }
 
 }  // namespace curlew

@@ -19,6 +19,10 @@ std::optional<std::int64_t> pin_namespace_offset() noexcept;
 /// changed. Async-signal-safe.
 [[nodiscard]] std::int64_t read_suspended_ns() noexcept;
 
+/// Repeats the thread's measurement for read_suspended_ns(), and a read of /proc that has failed,
+/// as for lack of a file descriptor. Async-signal-safe.
+void refresh_suspended_ns() noexcept;
+
 /// Far above the error of read_suspended_ns(), and far below any real suspend.
 inline constexpr std::int64_t kMinSuspendNs = 1'000'000;
 

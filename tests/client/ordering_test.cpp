@@ -1,8 +1,10 @@
 // The calls that order instants, on a page whose true time is a known function of the counter.
 
 #include <gtest/gtest.h>
+#include <sys/prctl.h>
 
 #include <chrono>
+#include <csignal>
 #include <limits>
 #include <random>
 #include <thread>
@@ -97,6 +99,20 @@ TEST_F(OrderingTest, NothingIsOrderedAfterABackwardJumpOfTheCounter) {
   expect_no_order();
 }
 
+TEST_F(OrderingTest, ClockFollowsANewPageThatHasOnlyAWideInterval) {
+  publish_and_wait(make_publication(200'000, 200'000));
+  ASSERT_TRUE(clock.now());
+  page.get_page().writer_state = kWriterExitedFlag;
+  std::filesystem::remove(directory.get_path() / kClockPageFileName);
+  TestPage new_page(directory.get_path());
+  // The first interval starts before the old page's last answer.
+  for (const std::int64_t early_ns : {3'600'000'000'000, std::int64_t{3'000'000}}) {
+    new_page.get_writer().publish(make_publication(early_ns, 3'000'000));
+    std::this_thread::sleep_for(20ms);
+    EXPECT_EQ(clock.get_commit_timestamp().has_value(), early_ns == 3'000'000);
+  }
+}
+
 TEST_F(OrderingTest, WaitContinuesUntilAnIntervalIsPublished) {
   const Publication publication = make_publication(3'000'000, 3'000'000);
   const std::jthread publisher([&] {
@@ -104,6 +120,25 @@ TEST_F(OrderingTest, WaitContinuesUntilAnIntervalIsPublished) {
     page.get_writer().publish(publication);
   });
   EXPECT_TRUE(clock.wait_until_passed(publication.time_ns, std::chrono::nanoseconds::max()));
+}
+
+TEST_F(OrderingTest, FrequentSignalsDoNotProlongAWait) {
+  constexpr int kMaxSignalCount = 1000;
+  const auto previous_handler = std::signal(SIGUSR1, [](int /*signal_number*/) {});
+  std::atomic<bool> has_ended = false;
+  std::jthread waiter([&] {
+    ::prctl(PR_SET_TIMERSLACK, 10'000'000);
+    EXPECT_FALSE(clock.wait_until_passed(0, 20ms));
+    has_ended = true;
+  });
+  int signal_count = 0;
+  for (; !has_ended && signal_count < kMaxSignalCount; ++signal_count) {
+    ::pthread_kill(waiter.native_handle(), SIGUSR1);
+    std::this_thread::sleep_for(1ms);
+  }
+  waiter.join();
+  std::ignore = std::signal(SIGUSR1, previous_handler);
+  EXPECT_LT(signal_count, kMaxSignalCount);
 }
 
 TEST_F(OrderingTest, WaitWithoutATimeoutTestsOnce) {

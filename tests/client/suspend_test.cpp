@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 #include <sched.h>
+#include <sys/resource.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -30,6 +31,15 @@ int run_in_child(const auto& run_child) {
   int status = 0;
   ::waitpid(process_id, &status, 0);
   return WIFEXITED(status) ? WEXITSTATUS(status) : -1;
+}
+
+int run_in_time_namespace(const char* offsets, const auto& run_child) {
+  return run_in_child([&] {
+    const bool has_offsets =
+        ::unshare(CLONE_NEWTIME) == 0 &&
+        (std::ofstream("/proc/self/timens_offsets") << offsets << std::flush).good();
+    return has_offsets ? run_in_child(run_child) : kNoNamespaceExitCode;
+  });
 }
 
 class SuspendReaderTest : public testing::Test {
@@ -129,13 +139,7 @@ TEST_F(SuspendReaderTest, RecordThatTheWriterDoesNotKeepHasNoEffect) {
 TEST_F(SuspendReaderTest, OffsetOfATimeNamespaceNeitherIsNorHidesASuspend) {
   page.get_page().writer_state = kWriterExitedFlag;
   const auto count_answers = [this](const char* offsets) {
-    return run_in_child([&] {
-      const bool has_offsets =
-          ::unshare(CLONE_NEWTIME) == 0 &&
-          (std::ofstream("/proc/self/timens_offsets") << offsets << std::flush).good();
-      return has_offsets ? run_in_child([this] { return clock.now() ? 1 : 0; })
-                         : kNoNamespaceExitCode;
-    });
+    return run_in_time_namespace(offsets, [this] { return clock.now() ? 1 : 0; });
   };
   const int answer_count = count_answers("monotonic 7 0\nboottime 60 0");
   if (answer_count == kNoNamespaceExitCode) {
@@ -144,6 +148,24 @@ TEST_F(SuspendReaderTest, OffsetOfATimeNamespaceNeitherIsNorHidesASuspend) {
   EXPECT_EQ(answer_count, 1);
   suspend_machine();
   EXPECT_EQ(count_answers("monotonic 60 0"), 0);
+}
+
+TEST_F(SuspendReaderTest, ReaderInATimeNamespaceRecoversFromALackOfDescriptors) {
+  const auto read_after_failure = [this] {
+    rlimit limit{};
+    ::getrlimit(RLIMIT_NOFILE, &limit);
+    const rlimit exhausted_limit{0, limit.rlim_max};
+    ::setrlimit(RLIMIT_NOFILE, &exhausted_limit);
+    const Clock new_clock(directory.get_path());
+    ::setrlimit(RLIMIT_NOFILE, &limit);
+    return new_clock.read().has_time() ? 1 : 0;
+  };
+  const int answer_count =
+      run_in_time_namespace("monotonic 7 0\nboottime 60 0", read_after_failure);
+  if (answer_count == kNoNamespaceExitCode) {
+    GTEST_SKIP() << "this user may not create a time namespace with an offset";
+  }
+  EXPECT_EQ(answer_count, 1);
 }
 
 }  // namespace
