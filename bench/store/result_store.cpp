@@ -74,8 +74,11 @@ RunStores describe_stores(const StoreLocations& locations) {
 }
 
 bool has_store(const RunStores& stores, const StoreLocation& location) {
-  return (", " + stores.store_names + ", ")
-             .find(", " + make_absolute(location).get_name() + ", ") != std::string::npos;
+  const auto has_name = [&stores](const std::string& name) {
+    return (", " + stores.store_names + ", ").find(", " + name + ", ") != std::string::npos;
+  };
+  // An earlier run has recorded each path as it was given.
+  return has_name(make_absolute(location).get_name()) || has_name(location.get_name());
 }
 
 ResultStore::ResultStore(const StoreLocation& location)

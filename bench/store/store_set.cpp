@@ -17,10 +17,12 @@ namespace {
 constexpr std::size_t kMaxRepairBatchCount = 256;
 constexpr std::size_t kMaxRepairBytes = 1 << 20;
 
+/// A store whose directory is missing is down, and not empty.
 bool is_absent_file(const StoreLocation& location) {
   std::error_code error;
-  return !location.is_remote() && std::filesystem::status(location.get_name(), error).type() ==
-                                      std::filesystem::file_type::not_found;
+  const std::filesystem::path path = std::filesystem::absolute(location.get_name(), error);
+  return !location.is_remote() && is_directory(path.parent_path(), error) &&
+         status(path, error).type() == std::filesystem::file_type::not_found;
 }
 
 }  // namespace
@@ -153,8 +155,8 @@ Result<> StoreSet::check_empty_stores() const {
   }
   return make_input_error(
       "--results: {} is empty, and is none of the recorded stores: {}. Correct the name. To "
-      "replace "
-      "a lost store by it, first run `curlew-bench results deliver` from the other stores to it",
+      "replace a lost store by it, first run `curlew-bench results deliver` from the other stores "
+      "to it",
       new_stores.front().get_name(), recorded_stores.store_names);
 }
 

@@ -1,6 +1,8 @@
 """Three PostgreSQL stores: a majority acknowledges, and a read is their union and repairs them."""
 
+import contextlib
 import shutil
+import sqlite3
 import subprocess
 from pathlib import Path
 from typing import Any
@@ -225,3 +227,25 @@ def test_empty_store_under_a_new_name_replaces_no_recorded_store(tmp_path: Path)
     run_bench(tmp_path, "results", "deliver", "a.db", "b.db", "--results=x.db", exit_code=2)
     assert show_run(tmp_path, *mistyped_options, "--results=y.db") == second_score
     assert read_sqlite_batches(tmp_path / "y.db") == read_sqlite_batches(tmp_path / "a.db")
+
+
+def test_run_starts_while_a_store_under_a_new_name_is_down(tmp_path: Path) -> None:
+    options = ("--results=a.db", "--results=b.db", "--results=disk/c.db")
+    (tmp_path / "old/disk").mkdir(parents=True)
+    record_run(tmp_path / "old", "first", *options)
+    directory = (tmp_path / "old").rename(tmp_path / "new")
+    (directory / "disk").rename(directory / "unmounted")
+    score = record_run(directory, "second", *options)
+    assert show_run(directory, "second", *options) == score
+    assert_read_may_lack_batches(directory, "results", "list", *options)
+
+
+def test_lost_store_that_was_recorded_by_a_relative_path_is_filled(tmp_path: Path) -> None:
+    options = ("--results=a.db", "--results=b.db", "--results=c.db")
+    score = record_run(tmp_path, "first", *options)
+    (tmp_path / "c.db").unlink()
+    for name in ("a.db", "b.db"):
+        with contextlib.closing(sqlite3.connect(tmp_path / name)) as database, database:
+            database.execute("UPDATE curlew_run_stores SET store_names = 'a.db, b.db, c.db'")
+    assert show_run(tmp_path, *options) == score
+    assert read_sqlite_batches(tmp_path / "c.db") == read_sqlite_batches(tmp_path / "a.db")
