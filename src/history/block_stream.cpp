@@ -32,7 +32,9 @@ bool BlockStream::read_next_block() {
     const bool is_incomplete = is_incomplete_block(unread_bytes_);
     defects_->messages.push_back(fmt::format("{}: {}", remainder_.file->path.string(),
                                              skip_defect(unread_bytes_, offset, result.error())));
-    defects_->has_damaged_end |= !is_incomplete || !unread_bytes_.empty();
+    if (!is_incomplete || !unread_bytes_.empty()) {
+      defects_->record_damage(*remainder_.file);
+    }
   }
 }
 
@@ -77,7 +79,7 @@ void BlockStream::open_next_extent() {
 void BlockStream::add_read_error(const Error& error) {
   defects_->messages.push_back(error.message);
   defects_->unreadable_files.insert(remainder_.file);
-  defects_->has_damaged_end = true;
+  defects_->record_damage(*remainder_.file);
   remainder_.end_offset = remainder_.begin_offset;
 }
 

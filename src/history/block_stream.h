@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <set>
 #include <span>
@@ -35,6 +36,16 @@ struct HistoryDefects {
   /// Whether a defect follows the last block. A block that is only incomplete does not count,
   /// because a read or a copy during a write has one.
   bool has_damaged_end = false;
+  /// The highest number of a file with such a defect. A block of a lower one is not later.
+  std::uint64_t damaged_file_number = 0;
+
+  void record_damage(const HistoryFile& file) {
+    damaged_file_number = std::max(has_damaged_end ? damaged_file_number : 0, file.number);
+    has_damaged_end = true;
+  }
+  void record_intact_block(const HistoryFile& file) {
+    has_damaged_end = has_damaged_end && file.number < damaged_file_number;
+  }
 };
 
 /// Reads the intact blocks of a list of extents through one small buffer. A mapping would raise

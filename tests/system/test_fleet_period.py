@@ -370,3 +370,11 @@ def test_unreadable_end_fails_until_a_later_block_is_intact(
     result = run_program("curlewctl", "audit", *host_option, host, *options)
     assert result.returncode == expected_exit_code
     assert ("newest records are unreadable" in result.stderr) == (expected_exit_code == 3)
+
+
+def test_earlier_series_does_not_hide_an_unreadable_newest_file(tmp_path: Path) -> None:
+    host = write_history(tmp_path, *make_blocks(0, 100))
+    (host / "history/0123456789abcdef-1800000000000000.history").write_bytes(bytes(4096))
+    options = ("--fail-on-violation", *format_period(10, 20))
+    result = run_program("curlewctl", "audit", "--state-dir", host, *options)
+    assert (result.returncode, "newest records are unreadable" in result.stderr) == (3, True)
