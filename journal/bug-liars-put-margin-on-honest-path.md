@@ -1,10 +1,10 @@
 # Liars can put a margin on an honest path
 
-**Status:** closed by [the shift invariant](shift-margins.md). Its scenario is in `scenarios/regressions`.
+**Status:** rarer since [the shift invariant](shift-margins.md#the-swarms-liars-failures), but open for a path whose delay really changes its direction. No answer is wrong.
 
 - **Found by** [the second estimator](honest-width.md), in 11 of 5,000 swarm scenarios (`--seed 7104 --hosts 2`), which fail the `liars` rule.
 - **Shows as** a bound that is wider than with the liars silent, for up to about 40 s at a time. In the three cases that were traced it was 1.7 to 3 times as wide.
 - **Cause,** in those three: the host gives an honest path a shift margin that an estimator without the liars' exchanges does not give it. The detection of a shift uses the voted rate limits, which
   every server affects. The other eight exceed the rule only between updates, by little, and their cause is not established.
 - **Possible fix,** not tried: detect a server's shifts with the rate limits of its own exchanges.
-- **Test.** `LiarsPutNoMarginOnAnHonestPath` in `tests/swarm/swarm_test.cpp` asserts the symptom.
+- **Test.** The first scenario is in `scenarios/regressions`. No test asserts the remaining symptom, which any change of the polls moves to another seed.

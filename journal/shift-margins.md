@@ -23,7 +23,7 @@ A log of each shift, with the last 16 round trips, showed five causes. The first
 and the margin is the range of the offsets at which it may have been honest. So a vote includes true time if its server was honest at any time in the window, and the servers that lied throughout are at most f.
 
 A lie that one queued exchange shows only in part is pushed further by the next ones. That replaces provisional, unconfirmed and corrected shifts, three kinds of retraction, and the floor's two periods.
-The round trip excludes the root distance, so a relay's moving interval is never a shift. `src/estimator/bound` is 150 lines shorter.
+The round trip excludes the root distance, so a relay's moving interval is never a shift. The shift rules went from 580 lines to 440, marks included.
 
 A known liar counts without its margin only after every other server has replied. Until then, two long lies that have just ended may still be in the vote.
 
@@ -39,6 +39,8 @@ A known liar counts without its margin only after every other server has replied
 | A contradiction pushes to the full round trip; a swap must be whole | 33.9, 44.0 | 100 |
 | No margin for a known liar; a return starts the interval again | 43.9, 46.3 | 100 |
 | For comparison: no margins at all | 43.6, 46.1 | 100 |
+
+With the full warmup and 48 hosts, seed 9952 goes from 24.3% to 38.0%; a build without margins had 37.6%.
 
 The third row's gain was partly an error: it measured the 200 ms lie 3 ms short in a detour, which left the liars excluded from the vote.
 
@@ -65,11 +67,12 @@ Two of four servers lie at a time, in random turns. The figure is the number of 
 | Declared, queues of 10 us | 50 to 150 us | 15, by up to 28 us | 16, by up to 25 us |
 | Declared, queues of 30 us | 50 to 150 us | 68, by up to 55 us | 89, by up to 55 us |
 
+Real swaps on a long route now get margins that the old floor missed: 2 of 1,000 traces of `--excess-lie` lose 100 to 230 more answers.
 A jump within twice the advertised root distance is no shift, because an honest server may make it. A freeze is also missed inside a one-way detour that is longer than the freeze and shorter than the round trip.
 
 ## Bugs that it closes
 
-[successive-lies-end-answers](bug-successive-lies-end-answers.md), [liars-discard-prior](bug-liars-discard-prior.md), [liars-put-margin-on-honest-path](bug-liars-put-margin-on-honest-path.md),
+[successive-lies-end-answers](bug-successive-lies-end-answers.md), [liars-discard-prior](bug-liars-discard-prior.md),
 [round-trip-floor-never-rises](bug-round-trip-floor-never-rises.md), and the gap in [detour-swap-ends-answers](bug-detour-swap-ends-answers.md). A standing queue that precedes the start and then reverses stays a limit: its packets are those of a lie.
 
 ## The swarm's `liars` failures
@@ -83,3 +86,6 @@ Twenty failing scenarios of the old rules ran again with one mechanism switched 
 
 One of the next 6,700 scenarios had a third kind, without any shift. The first bound followed a long outage, so the first half of the window was empty when it next moved. The replay then learned no drift in advance, and the rate limits
 went from 15 to 45 ppm; the liars only changed by how much. The window now starts at its first exchange in that case (`KeepsTheRateLimitsOfABoundThatFollowsALongOutage`).
+
+**One kind remains,** in 1 of the last 4,000 scenarios (number 3891 of `--seed 81006 --hosts 2`), so [liars-put-margin-on-honest-path](bug-liars-put-margin-on-honest-path.md) stays open. A standing queue of 186 us on an honest path really changed its
+direction. With the liars' narrower drift limits, the interval was 154 us wide and got a margin of 179 us. Without them it was 229 us wide, inside the tolerance. Only drift limits from each server's own exchanges would remove that (not built).
