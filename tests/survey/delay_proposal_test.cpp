@@ -52,6 +52,21 @@ TEST_F(DelayProposalTest, AssumedSymmetryAppliesOnlyToTheShortestPath) {
   expect_just_below(paths[0].proposed_delays, {271us, 83us});
 }
 
+TEST_F(DelayProposalTest, AssumedSymmetryGivesEachRelayTheDelayOfTheShortestPath) {
+  std::vector<TestPath> relays;
+  for (const Duration delay : {40us, 38us, 44us}) {
+    relays.push_back({.delays = {delay, delay + 4us}, .root_distance = 25us, .is_relay = true});
+  }
+  const auto unassumed_paths = run_survey(relays).value();
+  settings.max_asymmetry = 4us;
+  const auto paths = run_survey(relays).value();
+  for (std::size_t index = 0; index < relays.size(); ++index) {
+    EXPECT_EQ(unassumed_paths[index].proposed_delays, MinDelays{});
+    EXPECT_EQ(paths[index].proposed_delays, (MinDelays{33us, 33us}));
+    EXPECT_FALSE(paths[index].has_standing_forward_queue);
+  }
+}
+
 TEST_F(DelayProposalTest, NeverExceedsATrueDelayEvenWithoutSlack) {
   settings.slack_percent = 0;
   int positive_count = 0;

@@ -22,6 +22,7 @@ struct TestPath {
   /// By default, half of the packets meet a queue.
   ExtraDelay forward_extra_delay;
   ExtraDelay reverse_extra_delay;
+  bool is_relay = false;
 };
 
 class SurveyFixture : public testing::Test {
@@ -52,6 +53,9 @@ class SurveyFixture : public testing::Test {
                               read_counter(arrival + 10us + reply_delay), path.root_distance},
                              train_index,
                              port_index});
+        if (path.is_relay) {
+          exchanges.back().advertised_error = AdvertisedError{.is_relay = true};
+        }
       }
     }
     return exchanges;

@@ -84,7 +84,8 @@ void add_survey_command(Command& program, const GlobalOptions& global) {
       .set_value_name("NAME=LENGTHkm[:fiber]")
       .take_one_value();
   command.add_option("--max-asymmetry", options.settings.max_asymmetry,
-                     "Assume that the two directions of the shortest path differ by at most this");
+                     "Assume that the two directions of the shortest path, and of each path to a "
+                     "relay, differ by at most this");
   command.add_flag("--trust-asymmetry", options.settings.trusts_asymmetry,
                    "Propose each direction's own delay, and not the smaller one for both");
   command.add_flag("--declarations", options.prints_declarations_only,

@@ -173,9 +173,15 @@ Result<std::vector<PathSurvey>> propose_min_delays(std::vector<SurveyExchange> e
   const std::size_t shortest_index = find_shortest_path(paths);
   std::vector<Duration> assumed_delays(server_count);
   if (settings.max_asymmetry) {
-    assumed_delays[shortest_index] = subtract_slack(
+    const Duration assumed_delay = subtract_slack(
         to_nanoseconds(paths[shortest_index].min_round_trip - *settings.max_asymmetry) / 2,
         settings);
+    // A relay's root distance exceeds a local delay, so its timestamps cannot prove one.
+    for (std::size_t index = 0; index < server_count; ++index) {
+      if (index == shortest_index || paths[index].is_relay) {
+        assumed_delays[index] = assumed_delay;
+      }
+    }
   }
 
   // Windows of equal size, because a short last one would know the offset poorly.

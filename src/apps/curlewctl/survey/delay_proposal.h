@@ -18,7 +18,8 @@ inline constexpr Duration kSurveyFixedSlack = std::chrono::microseconds{2};
 
 struct SurveySettings {
   double slack_percent = 6;
-  /// The operator's limit on the difference between the two directions of the shortest path.
+  /// The operator's limit on the difference between the two directions of the shortest path,
+  /// and of each path to a relay. All of those get at least the delay of the shortest.
   std::optional<Duration> max_asymmetry;
   /// Whether each direction gets its own delay, which narrows the bound on an asymmetric route by
   /// the difference. Off by default, because a constant queue in one direction looks the same. Set

@@ -145,8 +145,10 @@ std::vector<std::string> list_assumptions(const DaemonConfig& config,
                   format_duration(kSurveyWindow)),
       settings.max_asymmetry
           ? fmt::format(
-                "The two directions to {} differ by at most {}. No measurement can check this.",
+                "The two directions to {}{} differ by at most {}. No measurement can check this.",
                 config.servers[find_shortest_path(report.paths)].name,
+                std::ranges::any_of(report.paths, &PathSurvey::is_relay) ? " and to each relay"
+                                                                         : "",
                 format_duration(*settings.max_asymmetry))
           : "Nothing about symmetry: the nearest servers' clocks timed each direction."};
   for (std::size_t index = 0; index < report.paths.size(); ++index) {
