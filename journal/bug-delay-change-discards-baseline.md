@@ -5,4 +5,4 @@
 - **Cause.** The new boot's fit counted as a contradiction beyond 3 ppm plus its error. That error treated the paths as independent, although a shared delay moves them all alike.
 - **Fix.** More than f paths must each exclude the saved slope by their own error, on the same side. The check for a clock that follows a queue already had this rule, and now shares its code.
 - **Cost.** A new counter frequency replaces the baseline somewhat later: each path's error, and not their combined one, must be below the change.
-- **Test.** `KeepsTheBaselineWhenOneDirectionChangesAfterAReboot` in `tests/point/point_estimator_test.cpp`.
+- **Test.** `KeepsTheBaselineWhenOneDirectionChangesAfterAReboot` in `tests/point/restart_test.cpp`.

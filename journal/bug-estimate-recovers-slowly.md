@@ -1,6 +1,6 @@
 # The estimate can stay 20 us off for ten minutes after a fault
 
-**Partly fixed.** The error is within 50 us and inside the bound, so no promise breaks, but `curlew-bench swarm` can exit with 1.
+**Fixed** for the known scenario in 0.6.0; its cause was [a faked shorter route that was kept](phase-likelihood.md#other-fixes), not the weights below. No promise broke, but `curlew-bench swarm` could exit with 1.
 
 - **Found by** the swarm's `recovery` rule, in 16 of 20,000 scenarios of 8 hosts.
 - **Shows as** a host that differs by 10 to 20 us from the same run without faults, five to eleven minutes after the last one.
@@ -29,4 +29,4 @@ The failures are among the 13 of seeds 28010 and 28011 and up to 4 that attempts
 | The same, only if it is also worse than the distant servers (kept) | 7 | 99.6%; 36 us |
 
 **Tests.** `PreciseOffsetReplacesTheHistoryOfAHoldover`, `NearServerWithAConstantOffsetStaysARivalButACreepingOneDoesNot` and
-`scenarios/regressions/recovery/imprecise-history-after-holdover.toml`. The expected failure is `HostRecoversBetweenTwoNearServersThatDisagree`.
+`scenarios/regressions/recovery/imprecise-history-after-holdover.toml`. `near-servers-disagree.toml` is beside it.

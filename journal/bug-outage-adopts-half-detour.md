@@ -1,6 +1,6 @@
 # After an outage, the estimate took half of a new detour
 
-The bound held.
+**Fixed** in 0.6.0 for short outages, by [a limit on the drift](phase-likelihood.md#other-fixes). After a reboot or a long outage it is a limit. The bound held.
 
 - **Found by** the model tester of the estimate's fixes, on the real daemon.
 - **Showed as** a lasting error of 300 us, if no server replied for over two minutes and all paths gained 600 us in one direction meanwhile.
@@ -12,5 +12,5 @@ The bound held.
 - **Open** after a reboot, after a drift of over 50 us or an eighth of the detour, and for a detour with two unequal directions. That detour has the timestamps of a symmetric one and a drift.
 - **Cost.** A drift within 50 us of a symmetric detour's one-way delay is kept, and at 500 us ends the answers. A one-way detour near 1 ms now ends the answers, as it does without an outage;
   before, they were about 500 us off.
-- **Tests.** `DetourAtTheEndOfAnOutageDoesNotMoveTheTime` and `SymmetricDetourAtTheEndOfAnOutageDoesNotKeepTheDrift`. The expected failure is
+- **Tests.** `DetourAtTheEndOfAnOutageDoesNotMoveTheTime` and `SymmetricDetourAtTheEndOfAnOutageDoesNotKeepTheDrift`. The two-way case is
   `TwoWayDetourAtTheEndOfAnOutageDoesNotMoveTheTime`.

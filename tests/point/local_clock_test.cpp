@@ -65,17 +65,5 @@ TEST_F(LocalClockTest, NoiseEndsWithTheCongestion) {
   EXPECT_LT(get_forward_level().get_noise_us(), 3);
 }
 
-TEST_F(LocalClockTest, NoisyDirectionCountsLessWhileTheRoundTripIsRaised) {
-  const auto get_phase_variance_us2 = [this](const Parameters& parameters) {
-    clock = LocalClock(parameters, votes, std::vector<PathLevels>(1), {time_s}, 0);
-    add_blocks(96, 20, 20, 20);
-    add_blocks(16, 20, 3000, 20);
-    return clock.get_filter().get_phase_variance_us2();
-  };
-  static constexpr Parameters kWithoutSuspicion{.error_share = 0};
-  EXPECT_GT(get_phase_variance_us2(kDefaultParameters),
-            1.3 * get_phase_variance_us2(kWithoutSuspicion));
-}
-
 }  // namespace
 }  // namespace curlew::point

@@ -109,8 +109,7 @@ TEST_F(PointEstimatorTest, TwoWayDetourAtTheEndOfAnOutageDoesNotMoveTheTime) {
   run_for(140s);
   set_on_all_paths(&ScriptedPath::is_reachable, true);
   add_delay_to_all_paths(100us, 700us);
-  EXPECT_OPEN_BUG(run_for(2min), testing::Lt(50), testing::DoubleNear(300, 10),
-                  "journal/bug-outage-adopts-half-detour.md");
+  EXPECT_LT(run_for(2min), 50);
 }
 
 TEST_F(PointEstimatorTest, SymmetricDetourAtTheEndOfAnOutageDoesNotKeepTheDrift) {

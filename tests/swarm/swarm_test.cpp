@@ -7,7 +7,6 @@
 
 #include "bench/swarm/recovery_check.h"
 #include "bench/swarm/scenario_shrinker.h"
-#include "support/open_bug.h"
 #include "support/temporary_directory.h"
 #include "support/test_scenario.h"
 
@@ -60,16 +59,6 @@ TEST(RecoveryCheckTest, ReportsHostThatStaysDifferentFromItsFaultFreeRun) {
   };
   EXPECT_THAT(check_recovery(scenario, {.configure_host = break_rebooted_host}),
               testing::Optional(testing::HasSubstr("host 3 ")));
-}
-
-TEST(RecoveryCheckTest, HostRecoversBetweenTwoNearServersThatDisagree) {
-  const sim::Scenario scenario =
-      sim::load_scenario(CURLEW_SOURCE_DIRECTORY "/scenarios/open-bugs/near-servers-disagree.toml")
-          .value();
-  EXPECT_OPEN_BUG(check_recovery(scenario), testing::Eq(std::nullopt),
-                  testing::Optional(testing::ContainsRegex(
-                      "error of -?[0-9][.][0-9] us .without faults: -?1[0-9][.]")),
-                  "journal/bug-estimate-recovers-slowly.md");
 }
 
 TEST(SwarmTest, WritesShrunkScenarioThatReproducesPlantedFault) {

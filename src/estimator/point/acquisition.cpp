@@ -179,9 +179,9 @@ Block acquire_block(std::span<const Sample> samples, double time_s, double slope
 
 /// Returns the advance of the clock that puts the delays of `blocks` at the levels of an earlier
 /// local clock, and so continues that clock. New delay counts as symmetric, unless the advance
-/// `predicted_us` leaves one direction at its level.
+/// `predicted_us` leaves one direction at its level, or its maximum error rules that out.
 UncertainValue align_with_levels(std::span<const Block> blocks, std::span<const PathLevels> paths,
-                                 std::optional<double> predicted_us, const VoteMap& votes,
+                                 UncertainValue predicted_us, const VoteMap& votes,
                                  const Parameters& parameters) {
   std::vector<UncertainValue> advances_us(paths.size());
   for (std::size_t index = 0; index < paths.size(); ++index) {
@@ -192,17 +192,21 @@ UncertainValue align_with_levels(std::span<const Block> blocks, std::span<const 
     const double forward_excess_us = blocks[index].delays_us[kForward] - forward.get_level_us();
     const double reverse_excess_us = blocks[index].delays_us[kReverse] - reverse.get_level_us();
     double advance_us = (forward_excess_us - reverse_excess_us) / 2;
+    double error_us = std::abs(forward_excess_us + reverse_excess_us) / 2;
+    if (std::abs(advance_us - predicted_us.value) > predicted_us.error &&
+        -reverse_excess_us < forward_excess_us) {
+      advance_us = std::clamp(predicted_us.value, -reverse_excess_us, forward_excess_us);
+      error_us = std::min(error_us, parameters.error_share * predicted_us.error);
+    }
     const double tolerance_us = std::min(
         kMaxHoldoverErrorUs, kMaxHoldoverErrorShare * (forward_excess_us + reverse_excess_us));
     for (const double one_way_us : {forward_excess_us, -reverse_excess_us}) {
-      if (predicted_us && std::abs(*predicted_us - one_way_us) < tolerance_us) {
+      if (predicted_us.is_known() && std::abs(predicted_us.value - one_way_us) < tolerance_us) {
         advance_us = one_way_us;
       }
     }
-    advances_us[index] = {
-        advance_us, parameters.min_noise_us + (std::abs(forward_excess_us + reverse_excess_us) +
-                                               forward.get_noise_us() + reverse.get_noise_us()) /
-                                                  2};
+    advances_us[index] = {advance_us, parameters.min_noise_us + error_us +
+                                          (forward.get_noise_us() + reverse.get_noise_us()) / 2};
   }
   Consensus consensus(parameters.outlier_density_per_us);
   consensus.add_votes(advances_us, votes);
@@ -257,7 +261,6 @@ Estimate PointEstimator::acquire_estimate(const Bound& bound) {
       samples[exchange.server_index].push_back(sample);
     }
   }
-  const std::vector<double>& server_errors_us = server_errors_.get_errors_us();
   const UncertainValue slope_ppm = acquire_slope(
       samples, get_prior_slope(downtime_s), min_slope_ppm_, max_slope_ppm_, votes_, *parameters_);
   set_rate(slope_ppm);
@@ -268,8 +271,8 @@ Estimate PointEstimator::acquire_estimate(const Bound& bound) {
     return acquire_block(path_samples, origin.time_s, slope_ppm.value);
   });
   const UncertainValue phase_us =
-      origin_ ? align_with_levels(blocks, clock_.get_paths(), predict_phase_us(bound), votes_,
-                                  *parameters_)
+      origin_ ? align_with_levels(blocks, clock_.get_paths(), predict_phase_us(bound, slope_ppm),
+                                  votes_, *parameters_)
               : UncertainValue{0, 0};
   const double drift_variance_us2 = drift_variance_us2_ + square(phase_us.error);
   std::vector<PathHistory> histories = histories_;
@@ -283,8 +286,7 @@ Estimate PointEstimator::acquire_estimate(const Bound& bound) {
   std::vector<PathOffset> offsets = offsets_;
   range_ = origin.get_offset_range(bound, phase_us.value);
   range_time_s_ = origin.time_s;
-  offset_us_ =
-      find_offset(histories, server_errors_us, offsets, range_, drift_variance_us2, 0).value;
+  offset_us_ = find_offset(histories, offsets, range_, drift_variance_us2, 0).value;
   acquired_estimate_ = make_estimate(bound, range_, offset_us_, rate_);
 
   const auto is_complete = [&](std::size_t index) {
@@ -310,15 +312,20 @@ Estimate PointEstimator::acquire_estimate(const Bound& bound) {
   return acquired_estimate_;
 }
 
-std::optional<double> PointEstimator::predict_phase_us(const Bound& bound) const {
+UncertainValue PointEstimator::predict_phase_us(const Bound& bound,
+                                                UncertainValue slope_ppm) const {
   if (!is_holdover_valid_) {
-    return std::nullopt;
+    return {};
   }
   const double time_s = origin_->get_time_s(bound.counter);
   const Trajectory trajectory =
       clock_.get_filter().predict_trajectory(time_s, get_long_term_slope_ppm());
   const OffsetRange range = origin_->get_offset_range(bound, trajectory.get_phase_us(time_s));
-  return -(range.min_us + range.max_us) / 2;
+  // A drift needs a change of the slope, which lasts or has been too brief to matter.
+  const double gap_s = time_s - clock_.get_trajectory().time_s;
+  const double slope_change_ppm = std::abs(slope_ppm.value - trajectory.get_slope_ppm(time_s)) +
+                                  slope_ppm.error + get_prior_slope(gap_s).error;
+  return {-(range.min_us + range.max_us) / 2, kMaxHoldoverErrorUs + slope_change_ppm * gap_s};
 }
 
 double PointEstimator::get_downtime_s(UnixTime time) const {

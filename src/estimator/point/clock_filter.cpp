@@ -14,6 +14,10 @@ constexpr double kInitialCurvatureErrorPpmPerS = 0.003;
 /// A gap is crossed in steps that are short against the time constants and the transition rates.
 constexpr double kMaxStepS = 11;
 constexpr double kMaxStepCount = 256;
+/// These keep each model usable if the likelihood is too coarse for it, or excludes it.
+constexpr double kMinVarianceUs2 = 1e-4;
+constexpr double kMinVarianceRatio = 1e-3;
+constexpr double kMinProbability = 1e-100;
 
 /// Returns the share of a quantity that decays in `ratio` time constants, to first order.
 double get_decayed_share(double ratio) { return ratio / (1 + ratio); }
@@ -108,27 +112,35 @@ void ClockFilter::move_probability(Model& source, Model& target, double share) {
   }
 }
 
-void ClockFilter::add_residual(double time_s, UncertainValue residual_us) {
+void ClockFilter::add_likelihood(double time_s, std::span<const PhaseWeight> likelihood) {
   const double elapsed_s = time_s - trajectory_.time_s;
   const Vector sensitivity{1, elapsed_s, square(elapsed_s) / 2};
   for (auto& [state, covariance, probability] : models_) {
     const Vector cross_covariance{compute_dot_product(covariance[0], sensitivity),
                                   compute_dot_product(covariance[1], sensitivity),
                                   compute_dot_product(covariance[2], sensitivity)};
-    const double precision =
-        1 / (std::max(compute_dot_product(cross_covariance, sensitivity), 0.0) +
-             square(residual_us.error));
-    const double innovation = residual_us.value - compute_dot_product(state, sensitivity);
+    const double variance_us2 =
+        select_max(compute_dot_product(cross_covariance, sensitivity), kMinVarianceUs2);
+    const double mean_us = compute_dot_product(state, sensitivity);
+    // The moments of the posterior about the prior's mean.
+    Vector moments{kMinProbability, 0, 0};
+    for (const auto [correction_us, weight] : likelihood) {
+      const double error_us = correction_us - mean_us;
+      const double mass = weight * get_phase_density(error_us, variance_us2);
+      moments = {moments[0] + mass, moments[1] + mass * error_us,
+                 moments[2] + mass * square(error_us)};
+    }
+    const double shift_us = moments[1] / moments[0];
+    const double variance_ratio =
+        select_max((moments[2] / moments[0] - square(shift_us)) / variance_us2, kMinVarianceRatio);
     for (std::size_t row = 0; row < 3; ++row) {
-      const double gain = cross_covariance[row] * precision;
-      state[row] += gain * innovation;
+      const double gain = cross_covariance[row] / variance_us2;
+      state[row] += gain * shift_us;
       for (std::size_t column = 0; column < 3; ++column) {
-        covariance[row][column] -= gain * cross_covariance[column];
+        covariance[row][column] -= gain * cross_covariance[column] * (1 - variance_ratio);
       }
     }
-    // Student's t density with 15 degrees of freedom: unlike a Gaussian, it cannot underflow.
-    probability *=
-        std::sqrt(precision) / square(square(square(1 + square(innovation) * precision / 15)));
+    probability = probability * moments[0] / std::sqrt(variance_us2) + kMinProbability;
   }
   recenter_trajectory();
 }

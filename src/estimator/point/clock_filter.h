@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstddef>
+#include <span>
 
 #include "estimator/point/parameters.h"
 #include "estimator/point/sample.h"
@@ -29,6 +30,19 @@ void visit_fields(MaybeConst<Trajectory> auto& trajectory, auto& visitor) {
           trajectory.curvature_ppm_per_s);
 }
 
+/// The likelihood of the corrections of the phase in a short range around `correction_us`, times
+/// the width of that range.
+struct PhaseWeight {
+  double correction_us = 0;
+  double weight = 0;
+};
+
+/// Returns the prior density of `error_us`, relative to that of zero. It is Student's t with 15
+/// degrees of freedom: unlike a Gaussian, it cannot underflow.
+[[nodiscard]] inline double get_phase_density(double error_us, double variance_us2) {
+  return square(square(square(13 * variance_us2 / (13 * variance_us2 + square(error_us)))));
+}
+
 /// Fits a Trajectory over a window whose length adapts: an interacting multiple model filter. Its
 /// Kalman filters differ only in how fast the curvature may change, so a steady oscillator is
 /// averaged over minutes and a temperature step is followed within seconds.
@@ -45,7 +59,9 @@ class ClockFilter {
   [[nodiscard]] Trajectory predict_trajectory(double time_s, double baseline_slope_ppm) const;
 
   /// Adds a measurement of the phase minus get_trajectory() at `time_s`, which may be in the past.
-  void add_residual(double time_s, UncertainValue residual_us);
+  /// Each model takes the mean and the variance of its posterior, so an ambiguous `likelihood` can
+  /// raise the variance.
+  void add_likelihood(double time_s, std::span<const PhaseWeight> likelihood);
 
   /// Adds the standard error `phase_error_us` to the uncertainty of the phase.
   void add_phase_error(double phase_error_us);

@@ -43,7 +43,7 @@ double DelayLevel::update_edge(const Parameters& parameters) {
   for (const double delay_us : std::span(window_us_).first(size)) {
     lowest.add_value(delay_us);
   }
-  // The lowest of fewer blocks are further apart, and less far below the level.
+  // The lowest of fewer blocks are further apart.
   const double filled_share = static_cast<double>(size) / kWindowBlockCount;
   const double spread_us = (lowest.third - lowest.first) * filled_share;
   if (size >= kSettlingBlockCount && !has_level_) {
@@ -59,7 +59,7 @@ double DelayLevel::update_edge(const Parameters& parameters) {
     noise_us_ = select_min(noise_us_, max_noise_us);
     jitter_us_ = select_min(jitter_us_, parameters.max_spread_ratio * max_noise_us);
   }
-  edge_us_ = lowest.first + parameters.spread_share * noise_us_ * filled_share;
+  edge_us_ = lowest.first;
   return lowest.third - lowest.first;
 }
 

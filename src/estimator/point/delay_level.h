@@ -18,6 +18,8 @@ class DelayLevel {
   /// Applies a correction of the clock to the delays of the open block.
   void shift_block(double shift_us) { block_min_us_ += shift_us; }
 
+  void shift_level(double shift_us) { level_us_ += shift_us; }
+
   /// `round_trip_excess_us` is the sum of both directions' block excesses. No clock error affects
   /// it, so only it or a route step can move the level far.
   void close_block(double round_trip_excess_us, const Parameters& parameters);
@@ -35,7 +37,6 @@ class DelayLevel {
   [[nodiscard]] bool has_block() const { return block_min_us_ != kInfinity; }
   /// Whether the route has stepped and the level may still be that of the previous route.
   [[nodiscard]] bool is_settling() const { return is_settling_; }
-  [[nodiscard]] bool has_edge() const { return block_count_ > 0 && !is_settling_; }
   [[nodiscard]] double get_level_us() const { return level_us_; }
   [[nodiscard]] double get_level_variance_us2() const { return level_variance_us2_; }
   [[nodiscard]] double get_block_time_s() const { return block_time_s_; }
@@ -71,7 +72,7 @@ class DelayLevel {
   double jitter_group_count_ = 0;
   double jitter_us_ = 0;
 
-  /// The lowest delays of the latest blocks of this route, and the level that they suggest.
+  /// The lowest delays of the latest blocks of this route, and the lowest of them.
   std::array<double, kWindowBlockCount> window_us_{};
   std::size_t block_count_ = 0;
   double edge_us_ = 0;

@@ -6,8 +6,8 @@
 
 #include "common/min_max.h"
 #include "estimator/exchange.h"
-#include "estimator/point/consensus.h"
 #include "estimator/point/error_vote.h"
+#include "estimator/point/phase_likelihood.h"
 
 namespace curlew::point {
 namespace {
@@ -17,24 +17,33 @@ constexpr double kMaxCurvaturePpmPerS = 0.1;
 constexpr double kFilterLagS = 15;
 /// Queues can hide a drift of this size, which then appears without a step.
 constexpr double kMaxHiddenDriftUs = 150;
+/// Two queues are equal if their sum is this many times their difference.
+constexpr double kEqualQueueRatio = 4;
+/// Weight of one block in PathLevels::equal_queue_share.
+constexpr double kEqualQueueGain = 0.16;
 
 }  // namespace
 
-struct LocalClock::WeightedResidual {
-  double weight = 0;
-  double residual_us = 0;
-  double time_s = 0;
+void PathLevels::close_block(double elapsed_s, const Parameters& parameters) {
+  const bool had_levels = has_levels();
+  const double round_trip_excess_us = get_round_trip_excess_us();
+  const auto& [forward, reverse] = levels;
+  const double min_queueing_us =
+      forward.get_noise_us() + reverse.get_noise_us() + 2 * parameters.min_noise_us +
+      kEqualQueueRatio * std::abs(forward.get_block_excess_us() - reverse.get_block_excess_us());
+  equal_queue_share +=
+      kEqualQueueGain * ((round_trip_excess_us > min_queueing_us ? 1 : 0) - equal_queue_share);
 
-  void add_scaled(const WeightedResidual& other, double scale) {
-    weight += scale * other.weight;
-    residual_us += scale * other.residual_us;
-    time_s += scale * other.time_s;
+  const double retention = parameters.level_memory_s / (parameters.level_memory_s + elapsed_s);
+  for (const std::size_t direction : kDirections) {
+    const double old_level_us = levels[direction].get_level_us();
+    levels[direction].close_block(round_trip_excess_us, parameters);
+    const double move_us = levels[direction].get_level_us() - old_level_us;
+    recent_moves_us[direction] = had_levels && std::abs(move_us) < kMaxHiddenDriftUs
+                                     ? retention * recent_moves_us[direction] + move_us
+                                     : 0;
   }
-
-  [[nodiscard]] UncertainValue get_mean_us() const {
-    return {residual_us / weight, 1 / std::sqrt(weight)};
-  }
-};
+}
 
 LocalClock::LocalClock(const Parameters& parameters, const VoteMap& votes,
                        std::vector<PathLevels> paths, const Trajectory& trajectory,
@@ -74,21 +83,17 @@ double LocalClock::fit_blocks(std::span<const RecentBlock> blocks, double time_s
   shift_blocks(predicted_phase_us - old_phase_us);
 
   discard_impossible_levels(elapsed_s);
-  const double correction_us = vote_on_correction();
-  filter_.add_phase_error(parameters_->error_share * correction_us);
-  add_measurement(
-      {correction_us, std::sqrt(filter_.get_phase_variance_us2() + square(correction_us))});
+  filter_.add_phase_error(parameters_->error_share * vote_on_correction());
+  add_measurement();
   const double new_phase_us = get_trajectory().get_phase_us(middle_s);
   shift_blocks(new_phase_us - predicted_phase_us);
 
   for (PathLevels& path : paths_) {
     if (path.has_block()) {
-      const double round_trip_excess_us = path.get_round_trip_excess_us();
-      for (DelayLevel& level : path.levels) {
-        level.close_block(round_trip_excess_us, *parameters_);
-      }
+      path.close_block(elapsed_s, *parameters_);
     }
   }
+  undo_opposite_moves();
   mark_outvoted_paths(time_s, elapsed_s);
   return new_phase_us - old_phase_us;
 }
@@ -149,100 +154,63 @@ double LocalClock::vote_on_correction() const {
   return vote.find_advance_us();
 }
 
-// A path offers three residuals: for an unqueued request, an unqueued reply, and equal queues.
-LocalClock::WeightedResidual LocalClock::measure_path(const PathLevels& path,
-                                                      UncertainValue expected_us) const {
-  const Parameters& parameters = *parameters_;
-  WeightedResidual sum;
-  const auto get_weight = [&](const WeightedResidual& residual, double variance_us2) {
-    const double scale_us2 = square(parameters.residual_scale) * variance_us2 +
-                             square(parameters.prediction_scale * expected_us.error);
-    const double distance_us2 = square(residual.residual_us - expected_us.value);
-    return square(scale_us2) / (variance_us2 * square(scale_us2 + distance_us2));
-  };
-  WeightedResidual midpoint;
-  double midpoint_variance_us2 = 0;
-  for (const std::size_t direction : kDirections) {
-    const DelayLevel& level = path.levels[direction];
-    const double suspected_us =
-        select_min(std::abs(path.get_round_trip_excess_us()),
-                   parameters.outlier_factor * level.get_noise_us() + expected_us.error);
-    const double variance_us2 = square(level.get_noise_us()) + level.get_level_variance_us2() +
-                                square(parameters.min_noise_us) +
-                                square(parameters.error_share * suspected_us);
-    const WeightedResidual residual{1, kDirectionSigns[direction] * level.get_block_excess_us(),
-                                    level.get_block_time_s()};
-    sum.add_scaled(residual, get_weight(residual, variance_us2));
-    midpoint.add_scaled(residual, 0.5);
-    midpoint_variance_us2 += variance_us2 / 2;
-  }
-  sum.add_scaled(midpoint,
-                 parameters.midpoint_weight * get_weight(midpoint, midpoint_variance_us2));
-  return sum;
-}
-
-LocalClock::WeightedResidual LocalClock::sum_residuals(std::span<const WeightedResidual> residuals,
-                                                       bool uses_server_errors) const {
-  std::array<double, kMaxServerCount> server_weights{};
-  std::array<double, kMaxServerCount> ranked_weights{};
+void LocalClock::add_measurement() {
+  std::array<PathExcesses, kMaxServerCount> excesses;
+  double weight_sum = 0;
+  double time_sum_s = 0;
   for (std::size_t index = 0; index < paths_.size(); ++index) {
     const PathLevels& path = paths_[index];
-    if (residuals[index].weight > 0) {
-      const double variance_us2 = square(parameters_->min_noise_us) +
-                                  square(select_min(path.levels[kForward].get_noise_us(),
-                                                    path.levels[kReverse].get_noise_us()));
-      const double server_variance_us2 = uses_server_errors ? square(path.server_error_us) : 0;
-      server_weights[index] = variance_us2 / (variance_us2 + server_variance_us2);
-      // An imprecise server is expected to disagree, so it must not lower the limit on the others.
-      ranked_weights[index] =
-          residuals[index].weight + square(square(1 - server_weights[index])) / variance_us2;
+    if (!path.has_block() || !path.has_levels() || path.is_outvoted) {
+      continue;
+    }
+    excesses[index].equal_queue_share = path.equal_queue_share;
+    excesses[index].server_error_us = path.server_error_us;
+    for (const std::size_t direction : kDirections) {
+      const DelayLevel& level = path.levels[direction];
+      const double variance_us2 = square(level.get_noise_us()) + level.get_level_variance_us2() +
+                                  square(parameters_->min_noise_us);
+      excesses[index].excesses_us[direction] = level.get_block_excess_us();
+      excesses[index].noises_us[direction] = std::sqrt(variance_us2);
+      weight_sum += 1 / variance_us2;
+      time_sum_s += level.get_block_time_s() / variance_us2;
     }
   }
-  const double honest_weight =
-      -votes_.find_honest_limit([&](std::size_t index) { return -ranked_weights[index]; });
-  const double max_weight =
-      honest_weight > 0 ? parameters_->max_weight_ratio * honest_weight : kInfinity;
-  const auto get_negated_weight = [&](std::size_t index) {
-    return -server_weights[index] * residuals[index].weight;
-  };
-  WeightedResidual sum;
-  for (std::size_t index = 0; index < paths_.size(); ++index) {
-    if (residuals[index].weight > 0 && votes_.is_best_of_group(index, get_negated_weight)) {
-      sum.add_scaled(residuals[index],
-                     server_weights[index] * select_min(1.0, max_weight / residuals[index].weight));
-    }
+  if (weight_sum > 0) {
+    filter_.add_likelihood(time_sum_s / weight_sum,
+                           compute_phase_likelihood(std::span(excesses).first(paths_.size()),
+                                                    std::sqrt(filter_.get_phase_variance_us2()),
+                                                    configured_votes_, *parameters_));
   }
-  return sum;
 }
 
-void LocalClock::add_measurement(UncertainValue expected_us) {
-  std::array<WeightedResidual, kMaxServerCount> residuals;
-  std::array<UncertainValue, kMaxServerCount> means_us;
-  for (std::size_t index = 0; index < paths_.size(); ++index) {
-    const PathLevels& path = paths_[index];
-    if (path.has_block() && path.has_levels()) {
-      const WeightedResidual residual = measure_path(path, expected_us);
-      means_us[index] = residual.get_mean_us();
-      residuals[index] = path.is_outvoted ? WeightedResidual{} : residual;
+// Opposite moves of a path's levels leave its round trip as it was. If another path has not moved,
+// they are a disagreement between the servers, which the levels must not hide from the vote.
+void LocalClock::undo_opposite_moves() {
+  double common_move_us = kInfinity;
+  for (const PathLevels& path : paths_) {
+    if (path.has_levels() && !path.is_outvoted) {
+      const auto [forward_us, reverse_us] = path.recent_moves_us;
+      common_move_us =
+          select_min(common_move_us, select_max(std::abs(forward_us), std::abs(reverse_us)));
     }
   }
-  const WeightedResidual sum = sum_residuals(residuals, true);
-  if (sum.weight > 0) {
-    const UncertainValue mean_us = sum.get_mean_us();
-    const double limited_us =
-        limit_weighted_value(mean_us.value, sum_residuals(residuals, false).get_mean_us().value,
-                             means_us, configured_votes_);
-    filter_.add_residual(sum.time_s / sum.weight,
-                         {limited_us, mean_us.error + parameters_->error_share *
-                                                          std::abs(limited_us - mean_us.value)});
+  for (PathLevels& path : paths_) {
+    const auto [forward_us, reverse_us] = path.recent_moves_us;
+    const double drift_us =
+        std::clamp(0.0, select_min(forward_us, -reverse_us), select_max(forward_us, -reverse_us));
+    if (std::abs(drift_us) > 2 * common_move_us) {
+      for (const std::size_t direction : kDirections) {
+        path.levels[direction].shift_level(-kDirectionSigns[direction] * drift_us);
+        path.recent_moves_us[direction] -= kDirectionSigns[direction] * drift_us;
+      }
+    }
   }
 }
 
 std::array<double, 2> LocalClock::get_edge_limits_us(const PathLevels& path) const {
   const auto get_limit_us = [&](std::size_t direction) {
     const DelayLevel& level = path.levels[direction];
-    return level.has_edge() ? level.get_edge_excess_us() + get_tolerance_us(path, direction)
-                            : kInfinity;
+    return level.get_edge_excess_us() + get_tolerance_us(path, direction);
   };
   return {get_limit_us(kForward), get_limit_us(kReverse)};
 }

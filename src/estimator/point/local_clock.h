@@ -21,6 +21,13 @@ struct PathLevels {
   /// While it is outvoted: when its offset was last noted, and that offset.
   double noted_time_s = 0;
   double noted_offset_us = 0;
+  /// See PathExcesses.
+  double equal_queue_share = 0;
+  /// How far each level has moved in the last minutes.
+  std::array<double, 2> recent_moves_us{};
+
+  /// Updates the levels with their open blocks, which took `elapsed_s`.
+  void close_block(double elapsed_s, const Parameters& parameters);
 
   [[nodiscard]] bool has_block() const { return levels[kForward].has_block(); }
   [[nodiscard]] bool has_levels() const {
@@ -55,19 +62,13 @@ class LocalClock {
   [[nodiscard]] const std::vector<PathLevels>& get_paths() const { return paths_; }
 
  private:
-  /// Sums of weights, and of the residuals and times that they multiply.
-  struct WeightedResidual;
-
   [[nodiscard]] double get_tolerance_us(const PathLevels& path, std::size_t direction) const;
   [[nodiscard]] std::array<double, 2> get_edge_limits_us(const PathLevels& path) const;
   void shift_blocks(double advance_us);
   void discard_impossible_levels(double elapsed_s);
   [[nodiscard]] double vote_on_correction() const;
-  [[nodiscard]] WeightedResidual measure_path(const PathLevels& path,
-                                              UncertainValue expected_us) const;
-  [[nodiscard]] WeightedResidual sum_residuals(std::span<const WeightedResidual> residuals,
-                                               bool uses_server_errors) const;
-  void add_measurement(UncertainValue expected_us);
+  void add_measurement();
+  void undo_opposite_moves();
   void mark_outvoted_paths(double time_s, double block_duration_s);
 
   const Parameters* parameters_;

@@ -31,10 +31,6 @@ struct Parameters {
   /// Temperatures return to their mean within hours, and the rate to the baseline.
   double slope_decay_s = 14000;
 
-  /// Root dispersion grows between a server's updates although its error does not, so an increase
-  /// counts only over this time.
-  double server_error_rise_s = 900;
-
   // Delay levels.
 
   /// Weight of one block in the jitter and in a falling noise.
@@ -42,7 +38,7 @@ struct Parameters {
   /// The noise rises slowly, because a moving clock raises it too.
   double noise_rise_gain = 0.03;
   /// A queue is up to this many times as long as the spread of its lowest delays.
-  double max_spread_ratio = 4.6;
+  double max_spread_ratio = 3.4;
   /// The lowest of a series is this share of the spread of the three lowest from the usual lowest.
   double spread_share = 0.65;
   /// A rise moves a level after this many blocks, which outlast a typical queue.
@@ -50,17 +46,21 @@ struct Parameters {
 
   // The local clock.
 
-  /// A residual of this many standard errors has a quarter of the weight.
-  double residual_scale = 2.2;
-  /// The same for errors of the prediction. More follows a thermal onset better, and a filling
-  /// queue too.
-  double prediction_scale = 1.4;
-  /// Weight of the hypothesis that both directions are queued equally.
-  double midpoint_weight = 0.37;
+  /// A delay within this many times the noise of its level is near it.
+  double residual_scale = 1.8;
+  /// The density of an unqueued delay is 1 at its level. That of a queue is `queue_weight` divided
+  /// by the sum of its length, in units of the noise, and `min_queue_ratio`.
+  double queue_weight = 1.3;
+  double min_queue_ratio = 3;
+  /// The same weight for a delay below its level, which is a shorter route or a lie.
+  double fall_weight = 0.005;
+  /// The same weight for equal queues in both directions, and its increase if they have lasted.
+  double midpoint_weight = 0.15;
+  double lasting_midpoint_weight = 3;
   /// Share of a path's tolerance beyond which a quorum corrects the prediction within one block.
   double correction_tolerance_share = 0.044;
-  /// No path weighs more than this many times the best one that cannot be a liar.
-  double max_weight_ratio = 2;
+  /// Opposite moves of a path's two levels cancel if they are about this close in time.
+  double level_memory_s = 300;
   /// An outvoted server whose error stays constant this long measures the rate again.
   double outvoted_timeout_s = 120;
 
@@ -69,7 +69,7 @@ struct Parameters {
   /// The local clock drifts from true time by this share of its phase variance in a second.
   double drift_per_s = 0.41;
   /// Scales the drift that counts against older exchanges when they are blended with the latest.
-  double age_error_factor = 1.9;
+  double age_error_factor = 1.4;
   /// A direction that has always had far more jitter than the other can hide a queue of this many
   /// times the excess.
   double hidden_queue_factor = 8.3;

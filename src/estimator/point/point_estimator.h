@@ -12,7 +12,6 @@
 #include "estimator/point/clock_listener.h"
 #include "estimator/point/local_clock.h"
 #include "estimator/point/offset_vote.h"
-#include "estimator/point/server_errors.h"
 
 namespace curlew::point {
 
@@ -97,14 +96,14 @@ class PointEstimator {
   void close_block();
   void review_history();
   [[nodiscard]] UncertainValue find_offset(std::span<const PathHistory> histories,
-                                           std::span<const double> server_errors_us,
                                            std::span<PathOffset> offsets, OffsetRange range,
                                            double drift_variance_us2, double elapsed_s);
   [[nodiscard]] Estimate track_estimate(const Bound& bound);
   [[nodiscard]] Trajectory get_served_trajectory() const;
   [[nodiscard]] Estimate acquire_estimate(const Bound& bound);
-  /// Returns the extrapolated local clock minus the middle of `bound`, if `is_holdover_valid_`.
-  [[nodiscard]] std::optional<double> predict_phase_us(const Bound& bound) const;
+  /// Returns the extrapolated local clock minus the middle of `bound`, if `is_holdover_valid_`. The
+  /// error is the largest drift that the new `slope_ppm` makes plausible.
+  [[nodiscard]] UncertainValue predict_phase_us(const Bound& bound, UncertainValue slope_ppm) const;
   [[nodiscard]] double get_downtime_s(UnixTime time) const;
   [[nodiscard]] UncertainValue get_prior_slope(double downtime_s) const;
   [[nodiscard]] double get_long_term_slope_ppm() const;
@@ -114,7 +113,8 @@ class PointEstimator {
   const Parameters* parameters_;
   VoteMap votes_;
   ClockListener* listener_ = nullptr;
-  ServerErrors server_errors_;
+  /// What each server last advertised.
+  std::vector<double> server_errors_us_;
   std::vector<MinDelays> min_delays_;
   Rate rate_;
   Rate rate_error_;

@@ -46,13 +46,8 @@ void discard_ended_shortcuts(std::span<PathHistory> histories, std::span<const P
       }
     }
     ExchangeStore& store = histories[index].get_store();
-    const UncertainValue offset_us = offsets[index].current_us;
-    const UncertainValue others_us = others.find_value();
-    const bool is_route_refuted = is_refuted(offset_us.value, store.get_blocks().back(), others_us);
-    // More precise paths would refute a faked route, so this one is a real multipath member.
-    if (!is_route_refuted && 2 * others_us.error < offset_us.error) {
-      continue;
-    }
+    const bool is_route_refuted =
+        is_refuted(offsets[index].current_us.value, store.get_blocks().back(), others.find_value());
     // Successive liars can leave faked routes on more paths than may lie.
     if (lengthened_count <= votes.get_liar_count() ||
         (is_route_refuted && 2 * lengthened_count <= votes.get_vote_count() &&

@@ -1,0 +1,110 @@
+# The local clock weighs every correction
+
+## Problem
+
+With the faults of `storm-short` on the network of `storm-realistic`, the worst of 4,000 hosts was within 50 us for 52% of the time. The restart before it was irrelevant.
+On that host and on the three next worst that were traced, the rate changed by 1 to 2 ppm, and the local clock kept its old rate for over 100 s while it claimed a phase error of 3 us.
+
+Each path offered three residuals, weighted by their distance from the prediction. With 4 us of noise and lasting queues, one of the 18 is always near the prediction by chance.
+The clock took it as a precise measurement and rejected the rest as queues. The step detector then moved the levels to the drifted delays. The offset window hid most of that until a detour
+removed the round trips, and the error stayed until its end.
+
+## Design
+
+**Invariant: a delay above its level is no measurement, so the clock's variance grows until some delays agree on a correction.**
+
+`compute_phase_likelihood` evaluates all paths on a grid of corrections. A direction has a peak at its level, a tail of density 1/x above it, and a far lower one below it.
+Each model of the filter takes the mean and the variance of its posterior, and its probability from the integral. This is assumed-density filtering. It replaces the three residuals, their weights and the limit on a path's weight.
+
+Three parts were needed to keep what the old clock did well:
+
+- **Opposite moves of a path's levels are undone** while another path keeps both. Without that, the likelihood followed two near liars on a third of the hosts of `lrd-queues-reroute-slow`, because false steps absorbed the honest paths' disagreement.
+- **Equal queues gain weight while they last.** A constant weight that passes `KeepsTimeThroughEqualQueuesThatGrowDuringADetour` tripled the misses.
+- **A round trip below its level adds to the noise.** Otherwise the best correction lay between the two directions.
+
+`age_error_factor`, `max_spread_ratio` and `residual_scale` fell by about a quarter. Without that, the random scenarios were worse than before.
+
+## Method
+
+The calls of the point estimator were recorded in the simulator and replayed, at 2 to 5 ms a host: 11,000 hosts of that scenario, the realistic scenarios, 240 random three-hour scenarios, 1,100 swarm scenarios and six recordings.
+Polls and bounds are thus the same in each variant. RESULTS
+
+## Tried and not kept
+
+| Change | Result |
+| --- | --- |
+| 21 changes of the old clock's constants | At best, misses fell from 0.060% to 0.034%. The first likelihood gave 0.007%. |
+| Each path counts in full, not half | 0.24% against 0.03 to 0.07%: paths share their queues |
+| A learned share of unqueued blocks for each direction | 0.068% against 0.044% |
+| A minimum size for a step of a level | No consistent gain |
+| Frozen levels for an outvoted path | Misses in the realistic scenarios rose from 0.08% to 0.19% or more |
+| Undoing opposite moves on all paths at once | Failed the tests of small steps between the directions |
+| Tuning all constants for the mean error | A lower mean, but three times the misses and a worst host of 68% |
+
+**Cost.** With two near liars that drift by 0.5 ppm or more, one silent server and three that advertise 60 us or more, the largest error rose from 11 us to between 20 and 50 us.
+`CarriedTargetTest.AlternatingRampsAddUp` passes with less than 100 us to spare, as it did before: both clocks follow most falls of one direction.
+
+## Other fixes
+
+- **A faked shorter route** was kept for a day if another path was twice as precise, as a likely multipath member. The fake itself had raised that path's error. Without the exception, none of 63 hosts of
+  `near-servers-disagree.toml` (21 seeds) differs by 10 us from the run without faults, against 5, and the other sets do not change.
+- **After an outage,** a drift is at most the change of the rate times the gap, plus their errors. If a symmetric detour would need more, the old clock's extrapolation stands. The error of a 100/700 us detour after 140 s fell from 300 us to under 50 us.
+
+## Ablation
+
+Each mechanism was switched off by itself, before the deletions and the last change of constants. The figures are the percentage of probes over 50 us off, on 300 hard hosts of the scenario above (chosen as the worst of several variants),
+70 realistic hosts, 55 random scenarios (16 of them hard), 270 swarm scenarios, and 72 replays of recordings. Changes of up to about 0.04, 0.04, 0.2, 0.1 and 0.3 are noise. The last column says whether a unit test fails.
+
+| Turned off | Hard | Realistic | Random | Swarm | Recorded | Test |
+| --- | --- | --- | --- | --- | --- | --- |
+| Nothing | 0.09 | 0.11 | 1.19 | 9.59 | 3.08 |  |
+| Accepted offsets follow the clock | 0.12 | 0.18 | 1.02 | 9.70 | 4.17 | Yes |
+| Discard imprecise history | 0.09 | 0.11 | 1.17 | 9.55 | 3.12 | Yes |
+| Rival keeps history | 0.10 | 0.11 | 0.89 | 9.55 | 3.09 | Yes |
+| Fall tolerance | 0.08 | 0.11 | 1.17 | 9.64 | 3.30 | Yes |
+| Rival blending | 0.10 | 0.14 | 1.20 | 9.67 | 3.21 | Yes |
+| Ended shortcuts | 0.09 | 0.10 | 0.98 | 9.44 | 3.08 | Yes |
+| Clock following queue | 0.09 | 0.11 | 1.19 | 9.72 | 3.08 | Yes |
+| Slope correction | 0.09 | 0.11 | 1.19 | 9.59 | 3.08 |  |
+| Excluded histories | 0.09 | 0.09 | 1.03 | 9.55 | 3.08 |  |
+| Impossible levels | 0.12 | 0.10 | 1.14 | 9.66 | 3.29 | Yes |
+| Quorum correction | 0.14 | 0.11 | 1.41 | 9.33 | 3.22 |  |
+| Outvoting | 0.12 | 0.19 | 1.07 | 9.71 | 2.96 | Yes |
+| Pending rise | 0.10 | 0.07 | 1.08 | 9.63 | 3.09 | Yes |
+| Short blocks | 0.10 | 0.06 | 1.10 | 9.85 | 4.20 | Yes |
+| Hidden queues | 0.09 | 0.15 | 1.19 | 9.84 | 3.26 | Yes |
+| Inconsistency | 0.09 | 0.11 | 1.19 | 9.57 | 3.53 | Yes |
+| Fall in error | 0.10 | 0.11 | 1.10 | 9.78 | 3.17 |  |
+| Declared asymmetry | 0.09 | 0.11 | 1.19 | 9.59 | 3.08 | Yes |
+| Long acquisition | 0.09 | 0.11 | 1.19 | 9.65 | 9.65 | Yes |
+| Confirm slope | 0.09 | 0.11 | 1.19 | 9.59 | 3.08 | Yes |
+| Slow server error | 0.08 | 0.07 | 1.13 | 9.52 | 3.08 |  |
+| Noise cap | 0.09 | 0.83 | 1.46 | 9.72 | 3.14 | Yes |
+| Level fall | 0.31 | 2.24 | 1.53 | 9.98 | 4.60 | Yes |
+| Slow rise | 0.10 | 0.15 | 1.37 | 9.74 | 3.08 | Yes |
+| Silent distrust | 0.09 | 0.11 | 1.19 | 9.64 | 3.08 |  |
+| Settled spread | 0.12 | 0.11 | 1.05 | 9.46 | 3.15 | Yes |
+| Rate outside bound | 0.09 | 0.11 | 1.19 | 9.58 | 3.08 |  |
+| Undo | 0.10 | 1.00 | 1.20 | 9.61 | 3.21 |  |
+| Symmetry | 0.08 | 0.07 | 1.19 | 9.66 | 3.07 | Yes |
+| Midpoint | 0.09 | 0.07 | 1.11 | 9.59 | 3.07 | Yes |
+| Honest noise | 0.11 | 0.05 | 0.91 | 9.71 | 2.52 |  |
+| Unweighted likelihood | 0.09 | 0.11 | 1.19 | 9.64 | 3.08 | Yes |
+| Jitter split latest | 0.24 | 0.20 | 1.59 | 9.55 | 2.40 |  |
+| Jitter split window | 0.08 | 0.28 | 1.05 | 9.64 | 2.84 | Yes |
+| Unconfirmed floor | 0.08 | 0.14 | 1.27 | 9.50 | 3.49 | Yes |
+| History fill | 0.09 | 0.11 | 1.19 | 9.56 | 4.03 |  |
+| Accepted offsets | 0.08 | 0.22 | 1.23 | 9.74 | 3.60 | Yes |
+| Outvoted distrust | 0.09 | 0.11 | 1.15 | 9.67 | 3.00 | Yes |
+| Outvoted return | 0.09 | 0.11 | 1.14 | 9.68 | 3.08 | Yes |
+| Step restarts level | 0.17 | 0.10 | 1.95 | 10.62 | 2.21 | Yes |
+| Level averaging | 0.14 | 0.08 | 1.58 | 9.88 | 3.40 |  |
+| Successive shortcuts | 0.09 | 0.11 | 1.14 | 9.61 | 3.08 |  |
+| Edge spread | 0.10 | 0.07 | 1.03 | 9.63 | 3.30 |  |
+| Creeping | 0.09 | 0.11 | 1.21 | 9.58 | 3.08 | Yes |
+| Outvote needs quorum | 0.09 | 0.11 | 1.10 | 9.70 | 3.08 | Yes |
+
+Deleted, because they gained nothing and no test needs them: the slow rise of a server's advertised error, the spread added to a level's edge, and the floor on a path's noise ("honest noise").
+
+Kept without a gain in the table: the slope correction lowers the realistic rate error from 50 to 45 ppb. Excluded histories lower the misses of all 1,190 hard hosts from 0.118% to 0.098%.
+The check of the rate against the bound, the distrust of silent servers, successive shortcuts and discarding an imprecise history guard against faults that these sets rarely have.
