@@ -1,6 +1,7 @@
 #include "host/polling/poll_rate_controller.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 #include <utility>
 
@@ -151,7 +152,8 @@ int PollRateController::get_demand() const {
 }
 
 void PollRateController::halve_limit() {
-  request_limit_ = std::max(request_limit_ / 2, 1);
+  // The limit that showed the overload is above the capacity, so its half is rounded down further.
+  request_limit_ = std::max(static_cast<int>(std::bit_floor(request_limit_ / 2U)), 1);
   if (std::exchange(has_recovered_, false)) {
     recovery_delay_ =
         std::clamp(kRecoveryDelayFactor * recovery_delay_, kMinRecoveryDelay, kMaxRecoveryDelay);
