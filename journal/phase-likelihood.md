@@ -27,7 +27,14 @@ Three parts were needed to keep what the old clock did well:
 ## Method
 
 The calls of the point estimator were recorded in the simulator and replayed, at 2 to 5 ms a host: 11,000 hosts of that scenario, the realistic scenarios, 240 random three-hour scenarios, 1,100 swarm scenarios and six recordings.
-Polls and bounds are thus the same in each variant. RESULTS
+Polls and bounds are thus the same in each variant.
+
+| Probes over 50 us off (%); worst host within 50 us (%) | Before | After |
+| --- | --- | --- |
+| That scenario, 8,000 replayed hosts | 0.059; 85 | 0.010; 93, before the last change of constants |
+| 70 realistic hosts | 0.17; 95 | 0.11; 98 |
+| Recordings | 3.1; 79 | 2.5; 82 |
+
 
 ## Tried and not kept
 
@@ -49,6 +56,7 @@ Polls and bounds are thus the same in each variant. RESULTS
 - **A faked shorter route** was kept for a day if another path was twice as precise, as a likely multipath member. The fake itself had raised that path's error. Without the exception, none of 63 hosts of
   `near-servers-disagree.toml` (21 seeds) differs by 10 us from the run without faults, against 5, and the other sets do not change.
 - **After an outage,** a drift is at most the change of the rate times the gap, plus their errors. If a symmetric detour would need more, the old clock's extrapolation stands. The error of a 100/700 us detour after 140 s fell from 300 us to under 50 us.
+- **After an overload,** the limit on requests is rounded down to a power of two. A host that halved 6 or 7 to 3 kept a server of 6 requests a second at just over half its capacity, and `SettlesBelowACapacityOfSixRequestsASecond` had passed only if one of its runs ended lower.
 
 ## Ablation
 
