@@ -11,7 +11,7 @@ namespace curlew {
 /// Returns a scenario file with four hosts in site a (0 to 3) and four in site b (4 to 7), which
 /// all poll the servers a1 to a3 and b1 to b3.
 inline std::string make_scenario_text(std::string_view top_level_keys) {
-  return std::string(top_level_keys) + R"(
+  constexpr std::string_view kTopology = R"(
 name = "test"
 site = [{name = "a", hosts = 4}, {name = "b", hosts = 4}]
 server = [{name = "a1", site = "a"}, {name = "a2", site = "a"}, {name = "a3", site = "a"},
@@ -19,6 +19,7 @@ server = [{name = "a1", site = "a"}, {name = "a2", site = "a"}, {name = "a3", si
 link = [{between = ["a", "a"], delay = "20us"}, {between = ["b", "b"], delay = "20us"},
         {between = ["a", "b"], delay = "200us"}]
 )";
+  return fmt::format("{}{}", top_level_keys, kTopology);
 }
 
 /// Parses make_scenario_text() with `events`, a list of inline tables. Throws if it is invalid.
