@@ -13,6 +13,8 @@
 - **Open.** After [the second fix](#the-second-fix), rare misses of up to about 20 us remain, most with restarts. Both served rows have them.
   A restart still loses the slopes of the last two blocks, and an unfinished [return to the counted level](bug-drift-undoes-drain-behind-detour.md).
   `test_step_during_hidden_drift_moves_a_carried_end_by_25_us_for_5_s` asserts that on three traces. Its limit was first 20 us; the replayed bound took one trace from 15 to 21 us, at an unchanged rate of misses.
+  That is one more answer, not a worse end: the miss grows by about 10 us a second until the bound passes 1 ms, and the ends of both builds agree within 8 us in its last seconds. 0.5.0 is unsynchronized from 500.6 s, and later builds still answer then.
+  The new local clock leaves it at 21 us.
 - **Rate.** `benchmarks/hidden_drift/run.sh 3000 81000` varies the times, sizes and seeds of those traces. 15 of 3,000 have a wrong answer: 168 of 5,396,031 answers, by up to 129 us.
   That is 99.997% coverage, against the promised 99.9%. The worst 12-minute trace alone has 97.9%.
 
