@@ -1,7 +1,7 @@
 # Retained hidden drift ends carried answers
 
 - **Found by** the model tester of the carried interval's fixes, on real daemons.
-- **Status.** Open. Two attempts failed. Commits e56654d and 00c24d0 caused it, and stay because they remove [wrong answers](bug-step-offsets-fast-drift.md).
+- **Status.** The lost answers are closed by [the quiet-direction bound](quiet-direction-bound.md), which keeps 99% in the tests of flaps and crashes, but has no 50 us bound. Open with `route_floors = true`. Two attempts failed. Commits e56654d and 00c24d0 caused it, and stay because they remove [wrong answers](bug-step-offsets-fast-drift.md).
 - **Symptom.** Each case has `route_floors = true`, six honest servers and a 3 ms detour of the requests. No answer was wrong. The causes come from reading the code.
 
 | Case | Now | Before | Probable cause |

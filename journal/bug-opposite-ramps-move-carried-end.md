@@ -1,6 +1,6 @@
 # With route_floors, delay that moves between the directions makes a carried end wrong
 
-**A limit** of `route_floors = true`. Default answers are not affected.
+**A limit** of `route_floors = true`, and of [the quiet-direction bound](quiet-direction-bound.md). Default answers are not affected.
 
 - **Found by** the model testers of a cluster's record and of the core, and by a test that had been weakened.
 - **Shows as** carried answers up to 1 ms outside under equal opposite ramps, and 84 us outside on a declared host after 25 opposite steps of 5 us.

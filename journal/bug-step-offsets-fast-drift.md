@@ -1,6 +1,6 @@
 # With route_floors, a step can offset drift that a queue hides
 
-**A limit** of `route_floors = true`. Default answers are not affected.
+**A limit** of `route_floors = true`. Default answers are not affected. For [the quiet-direction bound](quiet-direction-bound.md) such traces are outside the assumption, and it is wrong by more.
 
 - **Found by** the directed traces of [the miss on a fabric](bug-carried-answer-misses-on-fabric.md), 20 of 2,000 of which were still wrong.
 - **Shows as** carried answers up to 266 us outside, and rarely a wrong rate bound. It takes three events at once: the oscillator changes its rate,

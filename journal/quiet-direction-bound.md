@@ -1,0 +1,71 @@
+# The quiet-direction bound
+
+**Problem.** The fixes of the carried interval's wrong answers cost its answers on busy networks: 84 to 97% on four of the five realistic detours, and 39 to 93% on four recordings. Its 1,100 lines
+of tuned rules have no argument that one can check.
+
+**Decision.** A second bound, `route_floors = "quiet_direction"`, with [one assumption](../docs/reference/detours.md#the-assumption) from which its rules follow. `true` keeps the carried interval, because the
+new bound is wrong on traces where that one is right: a smooth ramp in the only quiet direction, and honest servers that repeatedly drift and step back. The default stays proved.
+
+**Invariant.** A path that meets the assumption has limits that hold true time and its rate. A limit is its proof plus the largest sum of apparent changes over all choices of quiet directions.
+The assumption says that one choice has a real sum within the margin, so the largest apparent sum plus the margin is at least the drift. Differences of the same sums limit the rate, which covers the steps without a quiet direction.
+`tests/bound/quiet_bound_test.cpp` checks it on random worlds.
+
+## Options tried
+
+Cells are the answered share (%) of `realistic/default-site-reroute-step` and `tuned-site-reroute-step`, 24 hosts, seed 1. Those chose the design; the results below have other seeds.
+
+| A run of four blocks covers | A path's proof | Largest lag | Default site | Tuned site |
+| --- | --- | --- | --- | --- |
+| Its last step, as in the prototype | The wider of the voted one and its own | 100 us | 69.7 | 95.6 |
+| All three steps | The same | 100 us | 84.0 | 98.7 |
+| Earlier steps only if no direction was quiet | The same | 100 us | 96.4 | 99.96 |
+| All three steps | Voted | 100 us | 88.0 | 99.5 |
+| Earlier steps only if no direction was quiet | Voted | 100 us | 98.3 | 100 |
+| The same | Voted | 150 us | 99.1 | |
+| The same, with a residual of 36 us for 50 | Voted | 150 us | 98.3 | |
+| **All three steps** | **Voted** | **150 us** | **99.4** | |
+
+- The prototype assumed a holdover of 2 ppm, which no assumption about paths gives. The sound figure is 8 ppm, so a step could no longer cost four blocks of holdover. With all three steps covered, it costs at most one. That rule is also the shortest to state.
+- The server's own proof matters only after a correction. Each limit stores the difference, and widens by it then.
+- The state is relative to the counter, not to the local clock, which the queues can move and which restarts after a gap.
+- The fit is over block indexes. One over times would take a step of 500 us during a crash for a slope.
+- Saving the open block raised the answers under a crash every 6 s from 54 to 99.9%.
+- Switching from the proved end at 950 us, where the served time starts to leave the estimate, took `lrd-queues-reroute-slow` from 98.2 to 99.9% within 50 us, together with that hour's changes of the estimate.
+- An end is served at 850 us and its rate at 13 ppm, although the assumption permits less. The wider rate removed the only wrong seed of 500 in the first search family.
+- **A wrong guess:** that the estimated rate only has to be roughly right. After a start inside a sawtooth, it was 31 ppm off, and made one of two quiet directions look noisy. That gave a wrong rate bound inside the assumption
+  (host 14 of `sawtooth-opposite-deep-queue`). No direction is now quiet until the rate limits are within 25 ppm, and the rate used is clamped into them. This narrows the gap between the host's view and ground truth, but does not close it.
+- Not built: refusing steep lines, which would make the classification depend on the estimate even more; and an allowance for a shrinking root distance, which the handover between directions bypasses.
+
+## Both designs on the same traffic
+
+Answered shares (%), `true` first.
+
+| Traffic | `true` | `"quiet_direction"` |
+| --- | --- | --- |
+| `realistic/`, 60 hosts, seed 5212: `default-site-reroute-step` | 84.8 | 98.05 |
+| `idle-wakeups-reroute-step` | 84.0 | 100 |
+| `lrd-queues-reroute-slow` | 99.98 | 100 |
+| `tcp-sawtooth-reroute-step` | 90.9 | 98.8 |
+| `tuned-site-reroute-step` | 97.1 | 100 |
+| Recordings of a detour with reverse TCP; of uploads at 64 and 8 Hz; of a 2 ms queue | 39; 82, 93; 50 | 100 each |
+| Flaps; a crash after a step; a crash every 10 s (`test_carried_availability.py`) | 62; 47; 87 | 99.9; 99.0; 99.9 |
+
+| Wrong answers | `true` | `"quiet_direction"` |
+| --- | --- | --- |
+| Search, 1,000 traces each from seed 52000: first family, fabric, metro, excess lie | 0, 0, 0, 0 | 0, 2, 0, 3 |
+| Steps, ramps, correlated queues, ended lies and controls, 1,000 traces each | 0 | 0 |
+| 4,000 swarm scenarios, seeds 5201 and 5202 | 0 | 3 |
+| 52 saved traces of the search | 0 | 13 |
+| Saved scenarios of the swarm | 0 | 4 |
+
+A classifier of the ground truth, by the bound's author, put these outside the assumption. Two needed a reboot removed from the scenario first, and one swarm scenario no longer failed when it was classified.
+
+## A smaller margin
+
+On `storm-realistic-hardware --declare 0.94`, margins of 5, 15 and 30 us all leave the 50 us bound at 80.2 to 80.3%, as with `true`. The proof takes 28 us, the server's error about 8 us, and the drift since the middle of the last block
+12 to 40 us, so no margin fits. A row that served 50 us where it could gained 0.07 points and was deleted. The setting stays, because it is sound and narrows the bound: with 30 us, three hosts served a median of 113 us in the detour instead of 850 us,
+and 24 hosts had no wrong answer.
+
+## Bugs
+
+It closes the lost answers of [retained hidden drift](bug-hidden-drift-ends-carried-answers.md) for hosts that select it. [Opposite ramps](bug-opposite-ramps-move-carried-end.md) and [a large change in a detour](bug-large-change-in-detour.md) remain for both designs.
