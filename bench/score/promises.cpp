@@ -92,6 +92,11 @@ PromiseVerdict evaluate_bound(const TallyData& data) {
       stamps.status == PromiseStatus::kBroken) {
     return stamps;
   }
+  if (const auto relays = data.sum_metrics.find(kFailingRelayMetric);
+      relays != data.sum_metrics.end()) {
+    return {probes.name, PromiseStatus::kBroken,
+            format_count(relays->second.value, "relay") + " below 99.9% coverage of answers"};
+  }
   for (std::size_t host_index = 0; host_index < data.layout.host_count; ++host_index) {
     if (const HostCell& host = data.hosts.read_cell(host_index); breaks_rate_bound(host)) {
       return {probes.name, PromiseStatus::kBroken,

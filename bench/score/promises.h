@@ -7,6 +7,9 @@
 
 namespace curlew {
 
+/// Counts the relays that were below 99.9% coverage inside their own fault model.
+inline constexpr const char* kFailingRelayMetric = "relay_failure_count";
+
 struct BrokenPromise {
   std::string_view name;
   /// Empty if only stamps broke it, or if the tally has version 1.

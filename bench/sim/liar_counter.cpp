@@ -34,8 +34,8 @@ std::vector<TimeSpan> find_lies(const Scenario& scenario, std::size_t host_index
   return lies;
 }
 
-/// Returns when the bound of a host of the relay `fleet` may be wrong: while more than f of its
-/// votes have lied within the liar window, and after an event outside the fault model.
+}  // namespace
+
 std::vector<TimeSpan> find_unproved_spans(const Scenario& fleet, std::size_t host_index) {
   std::vector<TimeSpan> spans;
   for (const Event& event : fleet.events) {
@@ -59,8 +59,6 @@ std::vector<TimeSpan> find_unproved_spans(const Scenario& fleet, std::size_t hos
   }
   return spans;
 }
-
-}  // namespace
 
 std::vector<TimeSpan> merge_overlapping_spans(std::vector<TimeSpan> spans) {
   std::ranges::sort(spans, {}, &TimeSpan::start);

@@ -11,6 +11,11 @@ namespace curlew::sim {
 /// Returns the union of `spans` as disjoint spans in time order.
 [[nodiscard]] std::vector<TimeSpan> merge_overlapping_spans(std::vector<TimeSpan> spans);
 
+/// Returns when the bound of a host of the relay `fleet` may be wrong: while more than f of its
+/// votes have lied within the liar window, and after an event outside the fault model.
+[[nodiscard]] std::vector<TimeSpan> find_unproved_spans(const Scenario& fleet,
+                                                        std::size_t host_index);
+
 /// Knows when each vote of one host lies to it: while any server of its group does, or a path's
 /// minimum delay is below the declared one. A relay also counts while its own fault model does not
 /// hold. Times may come in any order.

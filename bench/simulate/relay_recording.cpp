@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <chrono>
 
+#include "bench/score/promises.h"
+#include "bench/score/score_limits.h"
 #include "server/relay_reading.h"
 
 namespace curlew {
@@ -24,6 +26,9 @@ void RelayRecording::record_metrics(Tally& tally) const {
   tally.record_metric("relay_probe_count", probe_count_, MetricMerge::kSum);
   tally.record_metric("relay_answer_count", answer_count_, MetricMerge::kSum);
   tally.record_metric(kRelayWrongAnswerMetric, wrong_answer_count_, MetricMerge::kSum);
+  if (violation_count_ > answer_count_ / score_limits::kAnswersPerPermittedMiss) {
+    tally.record_metric(kFailingRelayMetric, 1, MetricMerge::kSum);
+  }
   tally.record_metric("relay_root_distance_sum_ns", root_distance_sum_.count(), MetricMerge::kSum);
 }
 
@@ -39,8 +44,15 @@ void RelayRecording::handle_probe(const Probe& probe, const Reading& /*reading*/
   if (reading && reading->leap != LeapIndicator::kUnsynchronized) {
     ++answer_count_;
     root_distance_sum_ += reading->root_dispersion;
-    wrong_answer_count_ +=
-        std::chrono::abs(reading->transmit - probe.true_time) > reading->root_dispersion ? 1 : 0;
+    if (std::chrono::abs(reading->transmit - probe.true_time) > reading->root_dispersion) {
+      ++wrong_answer_count_;
+      violation_count_ += std::ranges::none_of(unproved_spans_,
+                                               [&probe](sim::TimeSpan span) {
+                                                 return span.contains_time(probe.scenario_time);
+                                               })
+                              ? 1
+                              : 0;
+    }
   }
 }
 

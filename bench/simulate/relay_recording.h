@@ -5,9 +5,11 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <vector>
 
 #include "bench/score/tally.h"
 #include "bench/sim/host_counter.h"
+#include "bench/sim/liar_counter.h"
 #include "bench/simulate/simulation.h"
 #include "ntp/server_responder.h"
 
@@ -19,7 +21,7 @@ class RelayRecording final : public SimulationObserver {
  public:
   /// `fleet` is a result of sim::make_relay_fleet(), and must outlive the recording.
   RelayRecording(const sim::Scenario& fleet, std::size_t host_index)
-      : counter_(fleet, host_index) {}
+      : counter_(fleet, host_index), unproved_spans_(sim::find_unproved_spans(fleet, host_index)) {}
 
   /// Makes `span` readable, and frees what precedes it. The machine must have run until its end.
   void select_span(sim::TimeSpan span);
@@ -45,6 +47,7 @@ class RelayRecording final : public SimulationObserver {
   [[nodiscard]] std::optional<ReferenceReading> make_reading(sim::TimeSpan service) const;
 
   sim::HostCounter counter_;
+  std::vector<sim::TimeSpan> unproved_spans_;
   sim::ScenarioTime end_time_{};
   /// In time order. The first is not after the selected span.
   std::deque<PageState> states_{{.is_machine_running = true}};
@@ -52,6 +55,8 @@ class RelayRecording final : public SimulationObserver {
   std::int64_t probe_count_ = 0;
   std::int64_t answer_count_ = 0;
   std::int64_t wrong_answer_count_ = 0;
+  /// The wrong answers outside unproved_spans_.
+  std::int64_t violation_count_ = 0;
   Duration root_distance_sum_{};
 };
 

@@ -3,8 +3,12 @@
 
 #include <algorithm>
 
+#include "bench/score/promises.h"
 #include "bench/score/score_format.h"
+#include "bench/sim/relay_fleet.h"
 #include "bench/sim/scenario_file.h"
+#include "bench/simulate/relay_recording.h"
+#include "bench/simulate/scenario_description.h"
 #include "bench/simulate/simulation.h"
 
 namespace curlew {
@@ -115,7 +119,35 @@ TEST(SimulatedRelayTest, PassesOnLieOfMoreServersThanItTolerates) {
   EXPECT_EQ(score.metrics.at(kRelayWrongAnswerMetric), 2 * 480);
   EXPECT_EQ(score.fleet.availability, 1);
   EXPECT_EQ(score.worst_host_coverage, 1);
+  EXPECT_EQ(score.promises[0].status, PromiseStatus::kHeld) << score.promises[0].evidence;
   EXPECT_EQ(score.promises[1].status, PromiseStatus::kHeld) << score.promises[1].name;
+}
+
+TEST(SimulatedRelayTest, WrongRelayInsideItsFaultModelBreaksBoundPromise) {
+  const sim::Scenario scenario = make_relay_site("");
+  const sim::Scenario fleet = sim::make_relay_fleet(scenario);
+  RelayRecording recording(fleet, 0);
+  // Passes on every probe with a true time that is 1 ms off.
+  struct ShiftingObserver : SimulationObserver {
+    void handle_page(sim::ScenarioTime time, const ClockPage& page, bool is_running) override {
+      target->handle_page(time, page, is_running);
+    }
+    void handle_probe(const Probe& probe, const Reading& reading) override {
+      Probe shifted = probe;
+      shifted.true_time += 1ms;
+      target->handle_probe(shifted, reading);
+    }
+    SimulationObserver* target = nullptr;
+  } observer;
+  observer.target = &recording;
+  ASSERT_EQ(score_simulation(fleet, {.observers = {{0, &observer}}}).promises[0].status,
+            PromiseStatus::kHeld);
+
+  Tally tally(describe_run(scenario, "relays"));
+  recording.record_metrics(tally);
+  const PromiseVerdict verdict = evaluate_promises(tally.get_data(), {})[0];
+  EXPECT_EQ(verdict.status, PromiseStatus::kBroken);
+  EXPECT_EQ(verdict.evidence, "1 relay below 99.9% coverage of answers");
 }
 
 /// Records the largest shift margin that the first host gives any of its servers.
