@@ -36,6 +36,9 @@ Polls and bounds are thus the same in each variant.
 | Recordings | 3.1; 79 | 2.5; 82 |
 
 
+In the full simulator, with `--declare 0.94 --route-floors` and five new seeds (62001 to 62005), the worst of 4,000 hosts is within 50 us for 91.2, 93.4, 91.3, 93.0 and 91.2% of the time.
+Of 56 random scenarios, none lost or gained 5 points, and 1,000 swarm scenarios passed.
+
 ## Tried and not kept
 
 | Change | Result |
