@@ -201,12 +201,20 @@ void check_source_selectors(const Scenario& scenario, const ScenarioTables& tabl
       if (const Server& server = scenario.servers[server_index]; !server.is_relay()) {
         table.find_key("relays").report_error(
             fmt::format(R"(server "{}" does not have kind = "relay")", server.name));
+      } else if (!event.selects_site(server.site_index)) {
+        table.find_key("relays").report_error(
+            fmt::format(R"(relay "{}" is in none of the event's sites)", server.name));
       }
     }
     for (const std::size_t server_index : event.server_indexes) {
       if (const Server& server = scenario.servers[server_index]; !server.is_subject_to(event)) {
         table.find_key("servers").report_error(fmt::format(
             R"({} has no effect on the kind of server "{}")", get_kind_name(event), server.name));
+      } else if (server.is_relay() &&
+                 event.has_kind<Restart, Pause, Freeze, Suspend, CounterJump, FrequencyStep>()) {
+        // The event would ignore the selector, and apply to every machine.
+        table.find_key("servers").report_error(fmt::format(
+            R"({} applies to machines; use relays = ["{}"])", get_kind_name(event), server.name));
       }
     }
   }

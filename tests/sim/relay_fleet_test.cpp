@@ -129,6 +129,8 @@ TEST(RelayFleetTest, NamesKeyThatDoesNotFitKindOfSource) {
   const std::vector<std::pair<std::string, std::string>> cases = {
       {"kind = 'server_outage', relays = ['s1']", R"(relays: server "s1" does not have kind)"},
       {"kind = 'server_outage', relays = ['ra'], hosts = [0, 0]", "relays: cannot be combined"},
+      {"kind = 'server_outage', relays = ['ra'], sites = ['b']", "none of the event's sites"},
+      {"kind = 'pause', duration = '1s', servers = ['ra']", R"(use relays = ["ra"])"},
       {"kind = 'source_unlock', servers = ['s1']", "servers: source_unlock has no effect"},
       {"kind = 'loss', probability = 1, servers = ['nic']", "servers: loss has no effect"},
       {"kind = 'route_change', relays = ['ra'], forward = '-1ms'", R"(for relay "ra")"}};
