@@ -11,8 +11,11 @@ Each entry lists the bugs that it closes.
 | --- | --- |
 | Recorded events | [wide-publication](wide-publication.md), [stamp-format-3](stamp-format-3.md), [checked-merge](checked-merge.md) |
 | Votes and server errors | [votes-from-configuration](votes-from-configuration.md), [declared-healthy-state](declared-healthy-state.md) |
-| The bound | [bound-replay](bound-replay.md), [carried-interval-directory](carried-interval-directory.md), [quiet-direction-bound](quiet-direction-bound.md), [honest-width](honest-width.md) |
-| Restarts | [tagged-calibration](tagged-calibration.md), [clock-guards](clock-guards.md) |
+| The bound | [bound-replay](bound-replay.md), [carried-interval-directory](carried-interval-directory.md), [quiet-direction-bound](quiet-direction-bound.md), [honest-width](honest-width.md), [shift-margins](shift-margins.md), [bound-width](bound-width.md), [refined-bounds](refined-bounds.md) |
+| The estimate and polling | [phase-likelihood](phase-likelihood.md), [acquisition-rounds](acquisition-rounds.md) |
+| Near sources | [ptp-sources](ptp-sources.md), [relays](relays.md) |
+| The library | [ordering-calls](ordering-calls.md) |
+| Restarts | [tagged-calibration](tagged-calibration.md), [clock-guards](clock-guards.md), [suspend-check](suspend-check.md) |
 | The audit | [audit-evidence](audit-evidence.md) |
 | The result store | [majority-store](majority-store.md) |
 
