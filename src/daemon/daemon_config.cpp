@@ -127,7 +127,8 @@ Result<> add_server(ServerConfig server, std::vector<ServerConfig>& servers) {
     }
     for (const auto& [first, second] :
          {std::tie(std::as_const(server), other), std::tie(other, std::as_const(server))}) {
-      if (is_same_appliance(first, second) && (first.group.empty() || second.group.empty())) {
+      if (is_same_appliance(first, second) &&
+          (first.group.empty() || first.group != second.group)) {
         return make_input_error(
             "{} and {} are one machine, which has only one vote; give both the same group",
             first.name, second.name);

@@ -96,6 +96,14 @@ TEST(ServerIdentitiesTest, NamesOfAMachineWithManyAddressesHaveOneVote) {
             "shares a vote with first, because both lead to a");
 }
 
+TEST(ServerIdentitiesTest, NtpAndPtpServicesOfOneAddressAreBothPolledAndHaveOneVote) {
+  const ServerIdentities identities =
+      make_identities(make_resolved_servers({{"a:319"}, {"a:123"}, {"b:319"}, {"a:1123"}}), 1);
+  EXPECT_EQ(identities.get_votes(), (VoteTable{{0, 0, 1, 2}, 1}));
+  EXPECT_EQ(get_polled_addresses(identities), (Addresses{"a:319", "a:123", "b:319", "a:1123"}));
+  EXPECT_EQ(identities.describe_overlap(), "1 shares a vote with 0, because both lead to a:123");
+}
+
 TEST(ServerIdentitiesTest, FormerDestinationSharesAVoteUntilItLeavesTheWindow) {
   ServerIdentities identities = make_identities(make_resolved_servers({{"old"}, {"old"}, {"b"}}));
   poll_servers(identities);

@@ -51,8 +51,20 @@ Addresses append_destinations(Addresses addresses, const ServerIdentity& server,
   return addresses;
 }
 
+/// The standard ports of PTP and NTP at one IP address are one machine, so the latter stands for
+/// both.
+Addresses replace_ptp_ports(Addresses addresses) {
+  constexpr std::string_view kPtpPortSuffix = ":319";
+  for (std::string& address : addresses) {
+    if (address.ends_with(kPtpPortSuffix)) {
+      address.replace(address.size() - kPtpPortSuffix.size(), kPtpPortSuffix.size(), ":123");
+    }
+  }
+  return addresses;
+}
+
 Addresses get_direct_addresses(const ServerIdentity& server) {
-  return append_destinations(server.lookup.addresses, server, false);
+  return replace_ptp_ports(append_destinations(server.lookup.addresses, server, false));
 }
 
 /// Returns the addresses that a key server has named.
@@ -76,8 +88,10 @@ std::string describe_shared_vote(std::span<const ServerIdentity> servers,
       const std::string address =
           find_common_address(get_direct_addresses(server), get_direct_addresses(other));
       if (!address.empty()) {
-        const bool is_current =
-            server.lookup.has_address(address) && other.lookup.has_address(address);
+        const auto has_address = [&address](const ServerIdentity& entry) {
+          return std::ranges::count(replace_ptp_ports(entry.lookup.addresses), address) != 0;
+        };
+        const bool is_current = has_address(server) && has_address(other);
         return fmt::format("{}{}, because both {} to {}", kSharedVotePrefix, other.name,
                            is_current ? "lead" : "recently led", address);
       }
