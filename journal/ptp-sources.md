@@ -30,6 +30,24 @@ The survey first opened the same sockets as the daemon, and I expected the newer
 survey's replies, and gave up its source for 10 minutes. The survey now reads copies from a raw socket, and marks its port identity so that
 the daemon ignores its replies. It still sends from port 319, because another port could take a longer route than the daemon's.
 
+## Faults that an independent test found
+
+It used a second mock server, written from the protocol alone, and a mock of ptp4l's socket. Each fix has a regression test.
+
+| Fault | Fix |
+| --- | --- |
+| The time-scale check read only the Sync. With 10% of the packets held for up to 50 ms, 8 exchanges of a source that was 37 s wrong reached the vote in 15 s. | It asks whether the exchange's two limits hold a whole second, and exclude 0. |
+| With the dissent at f, that check alternated between voting and retracting, and replayed the window each time. A simulated host covered 27 minutes in 54 CPU-seconds. | One such retraction for each source in 30 s. The whole two hours take 0.7 s. |
+| A hardware clock counted at any offset from its master, with that offset as its error. The drift since the last Sync, and the asymmetry, were then in no term. | It is silent while the offset exceeds `max_error`. |
+| NTP and PTP at one address had two votes if they had different groups, or if one was a name. | The first is an error, and the second shares a vote. |
+| A server that keys grants by identity sends two series of Syncs after a restart of the daemon. With equal IDs, one lost Follow_Up paired a Sync with a later timestamp, which caused a contradiction. | A repeated Sync moves the arrival time, until the Follow_Up. A wrong pair now also needs the second Sync to be lost or overtaken. |
+| Replies to the previous process that were delayed by over 0.5 s counted as a port conflict, which stopped the source for 10 minutes. | All of Curlew's identities have one prefix, which replaces the survey's mark. |
+| `enable-nic` gave the group read access to any file that `phc` named. | It changes only `/dev/ptpN`. |
+| The unit gave every host `CAP_NET_BIND_SERVICE`. | A host with a PTP server adds it in a drop-in. |
+| The manual recommended linuxptp 4's read-only socket. By its source (`clock_manage`), that refuses `PORT_PROPERTIES_NP`. | The manual uses the ordinary socket. |
+
+A grant that ends before the next poll gives no exchange, because only polls renew grants. That takes a server that shortens grants, and a long poll interval; it is a stated limit.
+
 ## Results
 
 `tests/system/test_ptp.py` has the set-up: ptp4l 3.1.1 and five chronyd servers on veth pairs, `tolerated_liars = 2`, `max_error = "2us"`, on a loaded machine.

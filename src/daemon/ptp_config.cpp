@@ -59,7 +59,9 @@ void read_phc_keys(const TomlValue& table, ServerConfig& server) {
   if (server.min_delays != MinDelays{}) {
     table.find_key("phc").report_error("a hardware clock has no path, and so no minimum delay");
   }
-  if (!server.max_error && paths.error_bound_file.empty()) {
+  if (server.max_error && paths.error_bound_file.empty()) {
+    server.ptp.max_master_offset = *server.max_error;
+  } else if (paths.error_bound_file.empty()) {
     table.find_key("phc").report_error(
         "requires max_error, the most by which the clock differs from UTC while ptp4l is locked, "
         "or the device's own error_bound_file");
@@ -119,6 +121,10 @@ void read_ptp_keys(const TomlValue& table, ServerConfig& server) {
   } else if (server.address.port == UINT16_MAX) {
     find_address_key(table, "address")
         .report_error("the port must be below 65535, because general messages use the next one");
+  } else if (const auto address = parse_socket_address(server.get_address_text(), 0);
+             address && address->is_multicast()) {
+    find_address_key(table, "address")
+        .report_error("must be the server's unicast address; multicast PTP needs ptp4l and phc");
   }
 }
 

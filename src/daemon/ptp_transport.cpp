@@ -35,7 +35,7 @@ Result<UdpSocket> open_ptp_socket(const SocketAddress& peer_address, int local_p
       {.use_kernel_timestamps = true, .dscp = options.dscp, .shares_port = true, .is_raw = is_raw},
       replace_port(options.source_address.value_or(wildcard), local_port));
   if (!socket && (errno == EACCES || errno == EPERM)) {
-    socket.error().message += fmt::format("; PTP needs the capability {}",
+    socket.error().message += fmt::format("; PTP needs the capability {} (see docs/ptp.md)",
                                           is_raw ? "CAP_NET_RAW" : "CAP_NET_BIND_SERVICE");
   }
   return socket;
@@ -76,7 +76,6 @@ class PtpTransport final : public ClientTransport {
   }
 
   bool send_request(ByteView bytes) override {
-    conflict_detector_.record_request(bytes);
     if (!is_event_message(bytes)) {
       return (is_raw_ ? event_socket_ : general_socket_)
           .send_datagram(bytes, replace_port(server_address_, server_address_.get_port() + 1));

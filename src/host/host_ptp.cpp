@@ -5,18 +5,22 @@
 namespace curlew {
 namespace {
 
-/// Returns how far `measurement` is ahead of `reading`, if that is a whole number of seconds other
-/// than 0, as between TAI, GPS time and UTC.
+/// Returns how far `measurement` is ahead of `reading`, if its limits exclude 0 but hold a whole
+/// number of seconds, as between TAI, GPS time and UTC. Either message may have been delayed.
 std::optional<std::chrono::seconds> find_time_scale_error(const Measurement& measurement,
                                                           const Reading& reading,
                                                           const CounterScale& scale) {
   constexpr Duration kTolerance = std::chrono::milliseconds{10};
-  const Duration age =
-      scale.to_counter_time(reading.counter) - scale.to_counter_time(measurement.counter_receive);
-  const Duration error = measurement.server_transmit + age - UnixTime{Duration{reading.time_ns}};
-  const auto seconds = std::chrono::round<std::chrono::seconds>(error);
-  return seconds.count() != 0 && std::chrono::abs(error - seconds) <= kTolerance
-             ? std::optional{seconds}
+  const auto get_offset = [&](UnixTime server_time, CounterTicks counter) {
+    const Duration age = scale.to_counter_time(reading.counter) - scale.to_counter_time(counter);
+    return server_time + age - UnixTime{Duration{reading.time_ns}};
+  };
+  const auto min_error = std::chrono::ceil<std::chrono::seconds>(
+      get_offset(measurement.server_transmit, measurement.counter_receive) - kTolerance);
+  const auto max_error = std::chrono::floor<std::chrono::seconds>(
+      get_offset(measurement.server_receive, measurement.counter_send) + kTolerance);
+  return min_error <= max_error && (min_error.count() > 0 || max_error.count() < 0)
+             ? std::optional{min_error}
              : std::nullopt;
 }
 
@@ -64,12 +68,17 @@ bool Host::State::check_time_scale(std::size_t server_index, const Measurement& 
         timekeeper.get_scale().to_counter_time(measurement.counter_send));
     return true;
   }
-  const std::optional<CounterTime> unchecked_since = std::exchange(server.unchecked_since, {});
   if (!server.time_scale_error) {
+    server.unchecked_since.reset();
     return true;
   }
-  if (unchecked_since) {
-    retract_exchanges(server_index, *unchecked_since);
+  // A retraction replays the window. It may also restore the dissent, or end the answers, that let
+  // the next measurement vote.
+  constexpr Duration kMinRetractionInterval = std::chrono::seconds{30};
+  if (server.unchecked_since && now >= server.next_retraction_time) {
+    server.next_retraction_time = now + kMinRetractionInterval;
+    retract_exchanges(server_index, *server.unchecked_since);
+    server.unchecked_since.reset();
   }
   poll_scheduler.record_disagreement(server_index, now);
   return false;

@@ -286,6 +286,7 @@ void ServerSet::handle_counter_discontinuity() {
     server.discard_requests();
     server.last_exchange.reset();
     server.unchecked_since.reset();
+    server.next_retraction_time = CounterTime::min();
     server.last_drop.reset();
     server.outlier_since.reset();
   }

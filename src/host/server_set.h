@@ -74,6 +74,8 @@ struct ServerState {
   std::optional<std::chrono::seconds> time_scale_error;
   /// The start of its measurements that no served time has checked for such an error.
   std::optional<CounterTime> unchecked_since;
+  /// The earliest time at which those measurements may be invalidated.
+  CounterTime next_retraction_time = CounterTime::min();
   std::uint64_t dropped_packet_count = 0;
   std::optional<CounterTime> last_drop;
   ReplyStatus last_drop_reason{};

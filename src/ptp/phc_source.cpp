@@ -19,8 +19,11 @@ constexpr auto kManagementRequests =
 /// A response that took longer no longer describes the clock.
 constexpr Duration kManagementTimeout = std::chrono::seconds{1};
 
-/// Larger values are clamped before any arithmetic. They count as an excessive error.
-constexpr Duration kMaxErrorTerm = std::chrono::seconds{16};
+/// Clamps `term` before any arithmetic. The limit counts as an excessive error.
+Duration get_magnitude(Duration term) {
+  constexpr Duration kMaxErrorTerm = std::chrono::seconds{16};
+  return std::chrono::abs(std::clamp(term, -kMaxErrorTerm, kMaxErrorTerm));
+}
 
 std::string_view get_port_state_name(std::uint8_t state) {
   constexpr auto kNames =
@@ -111,6 +114,10 @@ std::string PhcSource::describe_undisciplined_port(const Poll& poll) const {
       poll.port.interface_name.empty()) {
     return "ptp4l uses software timestamps, so it disciplines no hardware clock";
   }
+  if (get_magnitude(Duration{poll.servo.master_offset_ns}) > settings_.max_master_offset) {
+    return fmt::format("ptp4l is not locked: its offset is {} ns, and max_error is {}",
+                       poll.servo.master_offset_ns, format_duration(settings_.max_master_offset));
+  }
   return describe_unusable_time(poll.grandmaster, settings_.max_clock_class);
 }
 
@@ -147,9 +154,6 @@ ReplyStatus PhcSource::handle_reading(const PhcReading& reading, PtpActions& act
   if (!problem_.empty()) {
     return ReplyStatus::kUnsynchronized;
   }
-  const auto get_magnitude = [](Duration term) {
-    return std::chrono::abs(std::clamp(term, -kMaxErrorTerm, kMaxErrorTerm));
-  };
   return add_measurement({.counter_send = reading.counter_before,
                           .server_receive = UnixTime{reading.clock_time},
                           .server_transmit = UnixTime{reading.clock_time},

@@ -3,20 +3,26 @@
 #include <algorithm>
 
 namespace curlew {
+namespace {
 
-void PortConflictDetector::record_request(ByteView bytes) {
-  if (const std::optional<PtpMessage> request = decode_ptp_message(bytes)) {
-    identity_ = request->source;
-  }
+/// The high bits of the clock identity, as in a locally administered address.
+constexpr std::uint64_t kClientIdentityPrefix = 0x02C7;
+constexpr int kIdentityNonceBitCount = 48;
+
+}  // namespace
+
+PortIdentity make_client_identity(std::uint64_t nonce) {
+  return {kClientIdentityPrefix << kIdentityNonceBitCount | nonce >> (64 - kIdentityNonceBitCount),
+          1};
 }
 
 void PortConflictDetector::record_reply(ByteView bytes, Duration now) {
-  // The replies to this client's previous process all arrive within this time.
+  // A single reply and its copies are no conflict.
   constexpr Duration kMinConflictDuration = std::chrono::milliseconds{500};
   constexpr Duration kMaxReplySpacing = std::chrono::minutes{1};
   const std::optional<PtpMessage> reply = decode_ptp_message(bytes);
-  if (!reply || reply->target == identity_ || reply->target == PortIdentity{} ||
-      reply->target.port_number == kSurveyPortNumber ||
+  if (!reply || reply->target == PortIdentity{} ||
+      reply->target.clock_identity >> kIdentityNonceBitCount == kClientIdentityPrefix ||
       std::ranges::count(reply->unicast_tlvs, UnicastTlv::Type::kCancel, &UnicastTlv::type) != 0) {
     return;
   }

@@ -32,8 +32,9 @@ struct PtpSettings {
   bool uses_ptp4l = true;
   /// For a hardware clock: the longest time since ptp4l received a Sync message.
   Duration max_reference_age = std::chrono::seconds{5};
-  /// Of the client's port identity.
-  std::uint16_t port_number = 1;
+  /// For a hardware clock: at a larger offset from its master, ptp4l is not disciplining it, and
+  /// its drift since the last Sync message is unknown.
+  Duration max_master_offset = Duration::max();
 
   bool operator==(const PtpSettings&) const = default;
 };

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "ptp/phc_source.h"
+#include "ptp/port_conflict.h"
 #include "ptp/time_scale.h"
 #include "ptp/unicast_client.h"
 
@@ -27,8 +28,8 @@ PtpActions PtpSource::process_reading(const PhcReading& reading) {
 }
 
 void PtpSource::initialize_identity(NonceSource& nonce_source) {
-  while (identity_.clock_identity == PortIdentity{}.clock_identity) {
-    identity_ = {nonce_source.generate_nonce(), settings_.port_number};
+  if (identity_ == PortIdentity{}) {
+    identity_ = make_client_identity(nonce_source.generate_nonce());
   }
 }
 

@@ -159,7 +159,8 @@ ReplyStatus UnicastClient::handle_announce(const PtpMessage& message, const Arri
   const bool has_changed =
       !grandmaster_ || !is_usable ||
       !describe_unusable_time(*grandmaster_, settings_.max_clock_class).empty() ||
-      get_utc_offset(*grandmaster_) != get_utc_offset(message.grandmaster);
+      get_utc_offset(*grandmaster_) != get_utc_offset(message.grandmaster) ||
+      get_announced_error(*grandmaster_) < get_announced_error(message.grandmaster);
   if (has_changed) {
     actions.suspect_counter = unconfirmed_counter_;
   }
@@ -186,6 +187,10 @@ ReplyStatus UnicastClient::handle_sync(const PtpMessage& message, const Arrival&
                          : syncs_.emplace_back(SyncRecord{message.sequence_id, arrival.now});
   const bool is_sync = message.type == PtpMessageType::kSync;
   if (is_sync ? sync.counter_receive.has_value() : sync.server_transmit.has_value()) {
+    // If this is another Sync with the same ID, the Follow_Up may have its later timestamp.
+    if (!sync.server_transmit) {
+      sync.counter_receive = arrival.counter_receive;
+    }
     return ReplyStatus::kDuplicate;
   }
   sync.correction += get_negative_correction(message);

@@ -39,6 +39,7 @@ TEST_F(PtpConfigTest, ReadsBothKindsWithTheirDefaults) {
   EXPECT_EQ(config.servers[0].ptp, (PtpSettings{.domain = 24, .log_sync_interval = -4}));
   EXPECT_EQ(config.servers[1].name, "/dev/ptp100");
   EXPECT_EQ(config.servers[1].phc_paths.ptp4l_socket, "/run/ptp4l");
+  EXPECT_EQ(config.servers[1].ptp.max_master_offset, 1us);
   EXPECT_FALSE(config.servers[1].source_address);
   EXPECT_FALSE(config.servers[2].ptp.uses_ptp4l);
   EXPECT_EQ(config.get_vote_count(), 3U);
@@ -56,12 +57,16 @@ TEST_F(PtpConfigTest, NamesEachMissingOrMisplacedKey) {
   expect_error("{" + ptp_keys + ", max_clock_class = 248}", "max_clock_class");
   expect_error("{" + ptp_keys + ", sync_interval = -3}", "sync_interval");
   expect_error("{protocol = 'ptp', max_error = '1us', address = 'a:65535'}", "below 65535");
+  expect_error("{protocol = 'ptp', max_error = '1us', address = '224.0.1.129'}", "multicast");
+  expect_error("{protocol = 'ptp', max_error = '1us', address = '[ff0e::181]'}", "multicast");
   expect_error("{address = 'a', domain = 1}", "only to protocol = \"ptp\"");
   expect_error("{address = '/dev/ptp100'}", "address");
 }
 
 TEST_F(PtpConfigTest, OneMachineOrDeviceHasOneVote) {
   expect_error("{" + ptp_keys + "}, {address = '192.0.2.1'}", "same group");
+  expect_error("{group = 'a', " + ptp_keys + "}, {group = 'b', address = '192.0.2.1'}",
+               "same group");
   EXPECT_EQ(load_tables("{group = 'g', " + ptp_keys + "}, {group = 'g', address = '192.0.2.1'}")
                 .value()
                 .get_vote_count(),

@@ -18,7 +18,6 @@ class PtpSession {
       const UnixTime time{std::chrono::seconds{1'800'000'000} + Duration(counter_)};
       const PtpActions actions = source_->start_poll(counter_, get_now(), nonce_source_);
       for (const Bytes& request : actions.messages) {
-        detector_.record_request(request);
         receive_packets(server_.handle_message(request, time), time);
         receive_packets(ptp4l_.handle_message(request, time), time);
       }

@@ -40,6 +40,22 @@ TEST_F(HardwareClockTest, IsSilentWithoutEachPieceOfEvidence) {
   expect_silence({.sync_age = -37s}, "max_reference_age");
 }
 
+TEST_F(HardwareClockTest, IsSilentWhileItDriftsFromItsMasterInTheStateSlave) {
+  PtpPeer& peer = use_only_peer(SourceKind::kPhc);
+  settings.servers[0].ptp.max_master_offset = kMaxError;
+  synchronize_host();
+  for (const int sign : {1, -1}) {
+    // The clock has drifted further since ptp4l measured its offset.
+    peer.server.state.master_offset = sign * 30us;
+    peer.server.state.time_scale_error = sign * 40us;
+    EXPECT_EQ(count_exchanges(peer, 5s), 0);
+    EXPECT_EQ(get_source().verdict, ServerVerdict::kSilent);
+    EXPECT_THAT(get_source().reason, testing::HasSubstr("30000 ns, and max_error is 1us"));
+    peer.server.state = {};
+    EXPECT_GE(count_exchanges(peer, 5s), 3);
+  }
+}
+
 TEST_F(HardwareClockTest, DeviceWithAnErrorBoundNeedsNeitherPtp4lNorMaxError) {
   PtpPeer& peer = use_only_peer(SourceKind::kPhc);
   peer.server.state.is_tai = false;

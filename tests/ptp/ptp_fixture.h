@@ -93,6 +93,8 @@ class PtpFixture : public HostFixture {
     }
   }
 
+  void handle_withdrawal() override { ++withdrawal_count; }
+
   [[nodiscard]] bool needs_undeclared_bound() const override { return true; }
   void handle_undeclared_bound(const std::optional<UndeclaredBound>& bound) override {
     undeclared_bound = bound;
@@ -126,6 +128,7 @@ class PtpFixture : public HostFixture {
   std::optional<Duration> device_error_bound;
   std::optional<UndeclaredBound> undeclared_bound;
   Exchange last_exchange;
+  int withdrawal_count = 0;
   std::mt19937 generator{1};
 
  private:

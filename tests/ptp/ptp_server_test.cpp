@@ -88,6 +88,18 @@ TEST_F(PtpServerTest, RetriesARefusalSlowlyAndACancellationAtOnce) {
   EXPECT_GE(count_exchanges(peer, 3s), 1);
 }
 
+TEST_F(PtpServerTest, GrantThatEndsBetweenTwoPollsGivesNoExchange) {
+  PtpPeer& peer = use_only_peer();
+  peer.server.state.max_grant_duration_s = 10;
+  settings.poll_interval = 16s;
+  start_host();
+  run_for(10min);
+  EXPECT_EQ(count_exchanges(peer, 2min), 0);
+  settings.poll_interval = 4s;
+  host->reconfigure(settings, read_counter());
+  EXPECT_GE(count_exchanges(peer, 2min), 20);
+}
+
 TEST_F(PtpServerTest, UnlockedServerIsSilent) {
   PtpPeer& peer = use_only_peer();
   MockPtpState& state = peer.server.state;
@@ -208,6 +220,33 @@ TEST_F(PtpServerTest, WrongTimeScaleNarrowsNeitherEnd) {
   run_for(10s);
   expect_limits_of_the_ntp_servers();
   EXPECT_THAT(get_source().reason, HasSubstr("18 s ahead"));
+}
+
+TEST_F(PtpServerTest, DelayedMessagesDoNotHideAWrongTimeScale) {
+  PtpPeer& peer = add_peer(0);
+  synchronize_host();
+  peer.held_share = 0.3;
+  peer.max_hold_time = 1500ms;
+  for (const Duration error : {-37s, 37s, 3s}) {
+    peer.server.state.time_scale_error = error;
+    run_for(5s);
+    EXPECT_EQ(count_exchanges(peer, 1min), 0);
+    EXPECT_EQ(get_source().verdict, ServerVerdict::kFalseticker);
+  }
+}
+
+TEST_F(PtpServerTest, IntermittentDissentRarelyReplaysTheWindow) {
+  settings.tolerated_liars = 1;
+  add_peer(0, SourceKind::kPhc).server.state.time_scale_error = 37s;
+  MockPtpState& second_state = add_peer(1, SourceKind::kPhc).server.state;
+  synchronize_host();
+  withdrawal_count = 0;
+  for (int index = 0; index < 30; ++index) {
+    second_state.time_scale_error = index % 2 == 0 ? -37s : 0s;
+    run_for(2s);
+  }
+  EXPECT_GE(withdrawal_count, 1);
+  EXPECT_LE(withdrawal_count, 6);
 }
 
 TEST_F(PtpServerTest, WholeSecondsOfMoreSourcesThanMayLieEndTheAnswers) {

@@ -95,6 +95,33 @@ TEST_F(UnicastClientTest, FollowUpOfALaterSyncWithTheSameIdCompletesNothing) {
       receive_message({.type = kFollowUp, .sequence_id = 7, .timestamp = kTai + 1s}).measurement);
 }
 
+// After a restart of the daemon, a server may send one series of Sync messages to each process.
+TEST_F(UnicastClientTest, FollowUpBelongsToTheLatestSyncWithItsId) {
+  std::ignore = receive_response();
+  std::ignore = receive_message({.is_two_step = true, .sequence_id = 7});
+  counter += 50'000'000;
+  std::ignore = receive_message({.is_two_step = true, .sequence_id = 7});
+  const std::uint64_t sync_counter = counter;
+  const PtpActions actions =
+      receive_message({.type = kFollowUp, .sequence_id = 7, .timestamp = kTai + 50ms});
+  EXPECT_EQ(actions.measurement.value().counter_receive, sync_counter);
+}
+
+TEST_F(UnicastClientTest, LargerAnnouncedErrorInvalidatesTheExchangesSinceTheLastAnnounce) {
+  std::ignore = receive_response();
+  EXPECT_TRUE(receive_sync(1).measurement);
+  server.state.clock_accuracy = 0x27;
+  EXPECT_EQ(receive_announce(101, 6).suspect_counter, request_counter);
+}
+
+TEST_F(UnicastClientTest, LateRepliesToAnEarlierProcessAreNoPortConflict) {
+  PortConflictDetector detector;
+  for (const Duration time : {0s, 2s, 4s}) {
+    detector.record_reply(encode_ptp_message({.type = kDelayResponse, .target = identity}), time);
+  }
+  EXPECT_FALSE(detector.has_conflict());
+}
+
 TEST_F(UnicastClientTest, RejectsMessagesOfAnotherClientServerOrDomain) {
   const PtpMessage response{
       .type = kDelayResponse, .sequence_id = sequence_id, .timestamp = kTai, .target = identity};
@@ -194,10 +221,9 @@ TEST(PortConflictTest, OnlyLastingRepliesToAnotherClientAreAConflict) {
     return encode_ptp_message({.type = kDelayResponse, .target = {target, 1}});
   };
   PortConflictDetector detector;
-  detector.record_request(encode_ptp_message({.type = kDelayRequest, .source = {1, 1}}));
   detector.record_reply(make_response(2), 0ms);
   detector.record_reply(make_response(2), 100ms);
-  detector.record_reply(make_response(1), 1s);
+  detector.record_reply(make_response(make_client_identity(1).clock_identity), 1s);
   detector.record_reply(encode_ptp_message({.type = kSync}), 2s);
   detector.record_reply(make_response(3), 5min);
   EXPECT_FALSE(detector.has_conflict());

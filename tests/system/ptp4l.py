@@ -123,9 +123,11 @@ class LockedPortProxy:
             struct.pack_into("!H", message, 50, len(message) - 52)
         elif management_id == 0x2003 and self.is_tai:
             message[56] |= 0x0C
-        elif management_id == 0xC000 and self.is_tai:
-            offset_ns, ingress_ns = struct.unpack_from("!qq", message, 54)
-            struct.pack_into("!qq", message, 54, offset_ns, ingress_ns + TAI_OFFSET_S * 10**9)
+        elif management_id == 0xC000:
+            # The mock's clock has no offset; ptp4l measured the latency of software timestamps.
+            (ingress_ns,) = struct.unpack_from("!q", message, 62)
+            ingress_ns += TAI_OFFSET_S * 10**9 if self.is_tai else 0
+            struct.pack_into("!qq", message, 54, 0, ingress_ns)
         return bytes(message)
 
     @contextlib.contextmanager

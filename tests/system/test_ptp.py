@@ -21,7 +21,7 @@ from checked_readers import start_checked_readers
 from chrony import start_chronyd
 from curlew_daemon import Host
 from network_namespace import run_in_network_namespace
-from programs import BUILD_DIRECTORY, build_command, run_program, wait_until
+from programs import BUILD_DIRECTORY, SOURCE_DIRECTORY, build_command, run_program, wait_until
 from ptp4l import SERVER_OPTIONS, LockedPortProxy, NetworkNamespace, Ptp4l, run_ip, start_ptp4l
 
 PTP_ADDRESS = "10.1.0.2"
@@ -38,7 +38,7 @@ protocol = "ptp"
 address = "{PTP_ADDRESS}"
 max_error = "2us"
 """
-# As the packaged unit does.
+# As the packaged unit does with the drop-in of docs/ptp.md.
 UNIT_CAPABILITIES = "--bounding-set=-all,+net_bind_service"
 
 
@@ -358,6 +358,22 @@ def test_with_ptp4l(check: Callable[[Path], None]) -> None:
     # The path of a socket must be short.
     with tempfile.TemporaryDirectory(prefix="curlew-ptp-") as directory:
         run_in_network_namespace(check, Path(directory), "ip link add type veth", "--map-root-user")
+
+
+def test_unit_has_no_capability_without_the_drop_in() -> None:
+    unit = (SOURCE_DIRECTORY / "packaging/systemd/curlewd.service.in").read_text()
+    assert "CAP_" not in unit
+
+
+def test_enable_nic_changes_no_file_but_a_hardware_clock(tmp_path: Path) -> None:
+    path = tmp_path / "private"
+    path.touch(0o600)
+    host = Host(tmp_path, [], make_clock_table(str(path), tmp_path / "socket"))
+    group_name = grp.getgrgid(os.getgid()).gr_name
+    result = run_program("curlewctl", "enable-nic", host.config_path, "--group", group_name)
+    assert result.returncode != 0
+    assert f"{path} is no PTP hardware clock" in result.stderr
+    assert stat.S_IMODE(path.stat().st_mode) == 0o600
 
 
 def test_clock_with_its_own_error_bound_needs_no_ptp4l(tmp_path: Path) -> None:

@@ -11,6 +11,7 @@
 #include "common/duration_text.h"
 #include "daemon/daemon_config.h"
 #include "daemon/hardware_timestamper.h"
+#include "daemon/ptp_config.h"
 #include "daemon/status_file.h"
 
 namespace curlew {
@@ -33,6 +34,10 @@ Result<> grant_read_access(const std::filesystem::path& path, const std::string&
   const group* const entry = ::getgrnam(group_name.c_str());  // NOLINT(concurrency-mt-unsafe)
   if (entry == nullptr) {
     return make_input_error("--group: there is no group \"{}\"", group_name);
+  }
+  if (!parse_clock_path(resolve_device_path(path))) {
+    return make_failure("{} is no PTP hardware clock such as /dev/ptp0, and no link to one",
+                        path.string());
   }
   // The unit's device policy permits this open, as it does for the daemon.
   CURLEW_ASSIGN_OR_RETURN(const FileDescriptor device, open_file(path, O_RDONLY));

@@ -50,6 +50,10 @@ class SocketAddress {
   /// Returns whether the address is 0.0.0.0 or ::.
   [[nodiscard]] bool is_wildcard() const;
 
+  [[nodiscard]] bool is_multicast() const {
+    return get_family() == AF_INET ? get_ip_bytes()[0] >> 4 == 0xE : get_ip_bytes()[0] == 0xFF;
+  }
+
   [[nodiscard]] const sockaddr* get_native() const {
     return reinterpret_cast<const sockaddr*>(&storage_);
   }

@@ -1,6 +1,5 @@
 #include "apps/curlewctl/survey/ptp_probe.h"
 
-#include "ptp/port_conflict.h"
 #include "ptp/unicast_grant.h"
 
 namespace curlew {
@@ -25,9 +24,7 @@ PtpProbe::PtpProbe(const DaemonConfig& config, std::size_t server_index, Duratio
           9 / 8),
       clocks_(clocks),
       output_(output) {
-  PtpSettings settings = server_.ptp;
-  settings.port_number = kSurveyPortNumber;
-  source_ = make_ptp_source(server_.kind, settings);
+  source_ = make_ptp_source(server_.kind, server_.ptp);
   if (const Result<> result = open_source(config); !result) {
     output_.errors[server_index_] = result.error().message;
     next_train_time_ = CounterTime::max();
