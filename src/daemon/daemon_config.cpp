@@ -224,7 +224,7 @@ class ConfigReader {
     read_hardware_timestamps(root.find_key("hardware_timestamps"));
     config_.nics.is_single_link = root.find_key("single_link").get_boolean(false);
     read_virtual_clock(root.find_key("virtual_clock"));
-    config_.nics.trusts_nic_clock = root.find_key("trust_nic_clock").get_boolean(false);
+    read_nic_trust(root.find_key("trust_nic_clock"));
     config_.guards.max_forward_jump =
         read_optional_duration(root.find_key("max_forward_jump"), 10ms, 24h);
     config_.guards.requires_durable_ceiling = root.find_key("durable_ceiling").get_boolean(false);
@@ -316,6 +316,15 @@ class ConfigReader {
     }
   }
 
+  void read_nic_trust(const TomlValue& value) {
+    NicSettings& nics = config_.nics;
+    nics.trusts_nic_clock = value.get_boolean(false);
+    if (!nics.interface_names.empty() && !nics.virtual_clock_index && !nics.trusts_nic_clock) {
+      config_.warnings.emplace_back(
+          "hardware_timestamps has no effect without virtual_clock or trust_nic_clock = true");
+    }
+  }
+
   void read_counter(const TomlValue& value) {
     if (value.get_choice(std::to_array<std::string_view>({"auto", "monotonic_raw"})) != 0) {
       config_.counter_kind = CounterKind::kMonotonicRaw;
@@ -347,7 +356,7 @@ class ConfigReader {
       return;
     }
     if (auto key_file = check_result(value, KeyFile::load_file(path))) {
-      config_.warnings = key_file->get_warnings();
+      std::ranges::copy(key_file->get_warnings(), std::back_inserter(config_.warnings));
       key_file_ = std::move(*key_file);
     }
   }

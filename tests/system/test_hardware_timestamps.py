@@ -155,6 +155,7 @@ def test_default_keeps_undone_steps_out_of_the_answers(
         assert "trust_nic_clock" in host.run_control("status").stdout
         result = run_nic_command(host, mock_environment, "check-nic")
     assert (result.returncode, "virtual_clock" in result.stderr) == (1, True)
+    assert "trust_nic_clock" in host.run_control("check-config", host.config_path).stderr
 
 
 def test_virtual_clock_keeps_undone_steps_out_of_the_answers(
