@@ -55,8 +55,9 @@ class VmClockReaderTest : public testing::Test {
 
 TEST_F(VmClockReaderTest, NewMarkerEndsEveryKindOfRead) {
   Stamp stamp;
-  EXPECT_EQ(clock->try_read_inline(stamp), page.get_page().counter_kind == CounterKind::kTsc);
+  // A thread's first answer never comes from the inline read.
   EXPECT_TRUE(clock->read().has_time());
+  EXPECT_EQ(clock->try_read_inline(stamp), page.get_page().counter_kind == CounterKind::kTsc);
   write_marker(2);
   EXPECT_FALSE(clock->try_read_inline(stamp));
   EXPECT_FALSE(clock->now());

@@ -10,6 +10,7 @@ from pathlib import Path
 _TABLE_SPAN_NS = 86_400 * 10**9
 _FIRST_SEGMENT_OFFSET = 64
 _SEGMENT_SIZE = 128
+_SEGMENT_COUNT = 64
 _TIME_FIELD_OFFSETS = (24, 40, 56, 72)
 
 
@@ -33,7 +34,8 @@ def write_knots(directory: Path, knots: list[tuple[int, int]]) -> None:
 def shift_page(runtime_directory: Path, shift_ns: int) -> None:
     """Adds `shift_ns` to every time on the clock page. The daemon must not be running."""
     with (runtime_directory / "clock").open("r+b") as file, mmap.mmap(file.fileno(), 0) as page:
-        for segment_offset in range(_FIRST_SEGMENT_OFFSET, len(page), _SEGMENT_SIZE):
+        for index in range(_SEGMENT_COUNT):
+            segment_offset = _FIRST_SEGMENT_OFFSET + index * _SEGMENT_SIZE
             for field_offset in _TIME_FIELD_OFFSETS:
                 (time_ns,) = struct.unpack_from("<q", page, segment_offset + field_offset)
                 struct.pack_into("<q", page, segment_offset + field_offset, time_ns + shift_ns)
