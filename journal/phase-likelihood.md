@@ -119,3 +119,25 @@ Deleted, because they gained nothing and no test needs them: the slow rise of a 
 
 Kept without a gain in the table: the slope correction lowers the realistic rate error from 50 to 45 ppb. Excluded histories lower the misses of all 1,190 hard hosts from 0.118% to 0.098%.
 The check of the rate against the bound, the distrust of silent servers, successive shortcuts and discarding an imprecise history guard against faults that these sets rarely have.
+
+## Independent test
+
+The model tester compared 0.5.0 and this clock on 100 scripted runs of each case. The figures are the median and the 90th percentile of each run's largest error, in us.
+
+| Case | 0.5.0 | This clock | With the fix below |
+| --- | --- | --- | --- |
+| Two near liars drift by 0.3 to 6 ppm after 5 to 15 minutes; four servers advertise 40 to 500 us | 10, 15 | 22, 48 | 10, 12 |
+| The same with one of the four silent | 10, 18 | 24, 51 | 10, 12 |
+| Root dispersions grow by 15 ppm for 64 s at a time, during thermal changes | 4, 7 | 6, 11 | 6, 11 |
+| All servers advertise 300 us, during thermal changes and a one-way detour | 543, 601 | 122, 205 | 122, 205 |
+| 5 s after all servers return from honest errors of up to 300 us | 29, 95 | 22, 73 | 22, 73 |
+| The same after 15 s | 3, 14 | 1, 7 | 1, 7 |
+
+**The cost above came from the offset vote, not from the clock.** The clock stayed within 5 us in a traced run. In its first 900 s a path counted as a near rival within a multiple of the honest
+servers' error, advertised errors included, so a liar that was 180 us off still moved its accepted offset. The old clock had hidden that behind a far larger drift variance. Rivals are now judged by the
+errors of the paths alone. Ten changes of the likelihood's weights left the 90th percentile at 47 us or more. With a silent server, the worst of 100 runs is still 133 us off, against 32 us.
+
+**Not kept:** subtracting the error that f + 1 servers advertise from every server's error in the likelihood. It lowers the third and fourth rows to 3, 4 and 3, 6, and raises the fifth to 43, 103.
+The scripted servers of the fourth row are exact, so it needs a test with servers that really wander.
+
+On 100 random scenarios for each value of `route_floors`, none lost or gained 5 points against 0.5.0, and the request rates were equal.

@@ -70,7 +70,7 @@ TEST_P(AdvertisedErrorTest, DriftingLiarsDoNotOutweighOnePreciseServer) {
 TEST_P(AdvertisedErrorTest, DriftingLiarsGainNothingFromASilentServer) {
   run_for(5min);
   paths[2].is_reachable = false;
-  EXPECT_LT(run_with_drift(20min), 50);
+  EXPECT_LT(run_with_drift(20min), 20);
 }
 
 TEST_P(AdvertisedErrorTest, LiarsThatDriftFromTheStartDoNotSetTheBaseline) {

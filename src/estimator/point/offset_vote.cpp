@@ -149,12 +149,16 @@ UncertainValue vote_on_offset(std::span<PathOffset> paths, const VoteMap& votes,
                            voters.primaries_us, votes);
   const double honest_error_us =
       votes.find_honest_limit([&](std::size_t index) { return paths[index].current_us.error; });
+  // Advertised errors do not count, or a liar far from imprecise servers would be their rival.
+  const double rival_error_us = votes.find_honest_limit([&](std::size_t index) {
+    return select_min(paths[index].current_us.error, paths[index].current_us.path_error_us);
+  });
   for (PathOffset& path : paths) {
     // A rival that the others cannot refute must keep a history, or the first winner would stay.
-    const bool is_rival = honest_error_us < kInfinity && !may_be_creeping(path);
+    const bool is_rival = rival_error_us < kInfinity && !may_be_creeping(path);
     path.is_outlier = !(std::abs(path.current_us.value - offset_us.value) <
                         select_max(parameters.agreement_factor * path.current_us.error,
-                                   is_rival ? Consensus::kRivalErrorCount * honest_error_us : 0));
+                                   is_rival ? Consensus::kRivalErrorCount * rival_error_us : 0));
     if (path.current_us.is_known() && !path.is_outlier && !path.is_distrusted && elapsed_s > 0) {
       discard_imprecise_history(path, honest_error_us);
       accept_offset(path, drift_variance_us2, elapsed_s, parameters);
