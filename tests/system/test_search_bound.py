@@ -36,7 +36,6 @@ OUTSIDE_QUIET_ASSUMPTION = {
     "noisy-queue-hides-fast-drift",
     "opposite-jump-interrupts-drift",
     "queued-block-undoes-hidden-drift",
-    "repeated-server-holdovers",
     "restart-during-hidden-drift",
     "restart-in-queue-hides-drift",
     "silent-paths-outvote-drift",
@@ -103,14 +102,14 @@ def test_past_failure_has_no_violation(path: Path, settings: list[str]) -> None:
 
 
 def test_repeated_server_holdovers_move_a_quiet_end_only_until_the_detour_ends() -> None:
-    path = SOURCE_DIRECTORY / "scenarios/regressions/search/repeated-server-holdovers.json"
-    scenario = decode_scenario(path.read_bytes())
+    scenario = load_limit_scenario("long-server-holdovers")
     detour_end_s = max(fault.end_s for fault in scenario.faults)
-    command = ReplayCommand(BUILD_DIRECTORY / "bin/curlewctl", "quiet_direction")
-    times_s, misses_ns = measure_misses(command, scenario)
-    assert misses_ns.max() < 200_000
-    assert times_s[-1] > detour_end_s + 2
-    assert not misses_ns[times_s > detour_end_s + 2].any()
+    curlewctl = BUILD_DIRECTORY / "bin/curlewctl"
+    assert not measure_misses(ReplayCommand(curlewctl, "true"), scenario)[1].any()
+
+    times_s, misses_ns = measure_misses(ReplayCommand(curlewctl, "quiet_direction"), scenario)
+    assert 0 < misses_ns.max() < 200_000
+    assert times_s[misses_ns > 0].max() < detour_end_s + 2 < times_s[-1]
 
 
 def test_crash_at_detour_start_keeps_the_answers() -> None:
