@@ -3,7 +3,6 @@
 #include "estimator/bound/fault_model.h"
 #include "host/advertised_error.h"
 #include "host/host_state.h"
-#include "host/polling/acquisition_round.h"
 #include "ntp/local_reference.h"
 
 namespace curlew {
@@ -166,9 +165,9 @@ bool Host::State::add_measurement(std::size_t server_index, const Measurement& m
        continuous_exchange->min_delays != exchange.min_delays)) [[unlikely]] {
     poll_scheduler.record_disagreement(server_index, now);
   }
-  if (const auto round_duration = find_acquisition_round(
-          timekeeper.get_published_estimate(), exchange, settings.poll_interval,
-          settings.get_min_poll_interval())) [[unlikely]] {
+  if (const auto round_duration = acquisition_policy.find_round(
+          timekeeper.get_published_estimate(), exchange, identities.get_votes(),
+          settings.poll_interval, settings.get_min_poll_interval())) [[unlikely]] {
     poll_scheduler.shorten_round(*round_duration, now);
   }
   const std::optional<Estimate>& estimate = timekeeper.get_published_estimate();

@@ -8,6 +8,7 @@
 #include "host/bound_assumptions.h"
 #include "host/host.h"
 #include "host/identity/server_identities.h"
+#include "host/polling/acquisition_round.h"
 #include "host/save_scheduler.h"
 #include "host/server_set.h"
 #include "host/timekeeper.h"
@@ -113,6 +114,7 @@ struct Host::State {
   /// For the constructor of `timekeeper`.
   StateIndexes saved_state_indexes;
   PollScheduler poll_scheduler;
+  AcquisitionPolicy acquisition_policy;
   SaveScheduler save_scheduler;
   CounterTime next_review;
   /// Raised by the first timer, because the constructor calls no action.

@@ -1,5 +1,6 @@
 #include <array>
 #include <cmath>
+#include <utility>
 
 #include "host/server_set.h"
 #include "host/world/host_fixture.h"
@@ -50,6 +51,25 @@ TEST_F(ColdStartPollingTest, WideBoundKeepsAnsweringWithInterleavedServers) {
   ASSERT_LT(run_until_answer(), 1s);
   unanswered_probe_count = 0;
   run_for(15s);
+  EXPECT_EQ(unanswered_probe_count, 0);
+}
+
+TEST_F(ColdStartPollingTest, ShortRoundsDoNotMakeARateLimitLast) {
+  settings.poll_interval = 4s;
+  set_one_way_delay(600us);
+  for (TestServer& server : servers) {
+    server.modify_reading = [this, last_request = UnixTime{}](ReferenceReading& reading) mutable {
+      if (true_time - std::exchange(last_request, true_time) < 2s) {
+        reading.stratum = 0;
+        reading.reference_id = make_reference_id("RATE");
+      }
+    };
+  }
+  start_host();
+  run_for(1min);
+  servers[0].request_count = unanswered_probe_count = 0;
+  run_for(20min);
+  EXPECT_NEAR(servers[0].request_count, 300, 30);
   EXPECT_EQ(unanswered_probe_count, 0);
 }
 

@@ -32,6 +32,17 @@ TEST_P(SlowPollingTest, LateServersGiveLastingAnswersWithinOnePoll) {
   expect_lasting_answers_after(GetParam());
 }
 
+TEST_P(SlowPollingTest, StartWithoutAQuorumLeavesShortRoundsForTheOtherServers) {
+  const std::vector<TestServer> reachable_servers = servers;
+  stop_servers(4);
+  start_host();
+  run_for(90s);
+  // The first burst has up to nine rounds.
+  EXPECT_LE(servers[5].request_count, 90s / GetParam() + 10);
+  servers = reachable_servers;
+  expect_lasting_answers_after(GetParam() / 2);
+}
+
 TEST_P(SlowPollingTest, ServersThatFirstAdvertiseALargeErrorGiveLastingAnswersWithinTwoPolls) {
   const std::vector<TestServer> healthy_servers = servers;
   for (TestServer& server : servers) {

@@ -21,20 +21,26 @@ constexpr Duration kMaxUnassistedPollInterval = std::chrono::seconds{1};
 
 }  // namespace
 
-std::optional<Duration> find_acquisition_round(const std::optional<Estimate>& estimate,
-                                               const Exchange& exchange, Duration poll_interval,
-                                               Duration min_poll_interval) {
+std::optional<Duration> AcquisitionPolicy::find_round(const std::optional<Estimate>& estimate,
+                                                      const Exchange& exchange,
+                                                      const VoteTable& votes,
+                                                      Duration poll_interval,
+                                                      Duration min_poll_interval) {
+  Duration width = estimate ? estimate->bound.latest - estimate->bound.earliest : Duration::max();
+  if (width < kMaxAnswerWidth) {
+    tried_servers_.reset();
+  } else {
+    width = std::max(exchange.get_round_trip(), Duration{}) + 2 * exchange.root_distance;
+    if (width >= kMaxAnswerWidth || (tried_servers_[exchange.server_index] &&
+                                     votes.count_votes(tried_servers_) <= votes.liar_count)) {
+      return std::nullopt;
+    }
+    tried_servers_[exchange.server_index] = true;
+  }
   const double rate_width_ppb = estimate
                                     ? estimate->bound.max_rate.ppb - estimate->bound.min_rate.ppb
                                     : 2 * OscillatorEnvelope{}.max_nominal_error.ppb;
   if (rate_width_ppb <= kMaxCalibratedWidthPpb) {
-    return std::nullopt;
-  }
-  Duration width = estimate ? estimate->bound.latest - estimate->bound.earliest : Duration::max();
-  if (width >= kMaxAnswerWidth) {
-    width = std::max(exchange.get_round_trip(), Duration{}) + 2 * exchange.root_distance;
-  }
-  if (width >= kMaxAnswerWidth) {
     return std::nullopt;
   }
   const Duration round_duration = round_to_duration(1e9 * to_nanoseconds(kMaxAnswerWidth - width) /

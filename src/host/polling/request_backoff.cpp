@@ -54,10 +54,12 @@ bool RequestBackoff::admit_request(CounterTime now) {
     has_tried_long_pauses_ |= pause_exponent_ == 0;
   }
   const bool is_pause_due = unanswered_count_ >= get_request_count_before_pause();
+  // A short round would cause another limit, which would count against the regular interval.
+  const Duration min_interval =
+      std::max({min_interval_, is_pause_due ? get_pause_duration() : Duration{},
+                has_rate_limit() ? poll_interval_ * 3 / 4 : Duration{}});
   // A counter that ran backward must not extend the wait.
-  if (now >= last_request_ &&
-      now - last_request_ <
-          (is_pause_due ? std::max(min_interval_, get_pause_duration()) : min_interval_)) {
+  if (now >= last_request_ && now - last_request_ < min_interval) {
     return false;
   }
   if (is_pause_due) {
