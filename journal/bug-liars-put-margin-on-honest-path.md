@@ -7,4 +7,5 @@
 - **Cause,** in those three: the host gives an honest path a shift margin that an estimator without the liars' exchanges does not give it. The detection of a shift uses the voted rate limits, which
   every server affects. The other eight exceed the rule only between updates, by little, and their cause is not established.
 - **Possible fix,** not tried: detect a server's shifts with the rate limits of its own exchanges.
-- **Test.** The first scenario is in `scenarios/regressions`. No test asserts the remaining symptom, which any change of the polls moves to another seed.
+- **Test.** The first scenario is in `scenarios/regressions`. Any change of the polls moves the remaining symptom to another seed, so
+  `LiarWidthTest.LiarsRevealASwapOfAnHonestPathAndWidenTheBoundByAtMostItsSize` scripts it: a swap of 80 to 220 us after a gap of 8 s, which only the liars' narrower drift limits reveal.

@@ -142,6 +142,50 @@ TEST_P(AlternatingLiarTest, LiesThatStartOnQueuedPathsNeverOutvoteTrueTime) {
   run_alternating_lies();
 }
 
+TEST_P(AlternatingLiarTest, LiesBelowTwiceTheRootDistanceNeverOutvoteTrueTime) {
+  set_on_all_paths(&ScriptedPath::forward_delay, 30us);
+  set_on_all_paths(&ScriptedPath::reverse_delay, 30us);
+  set_on_all_paths(&ScriptedPath::root_distance, 300us);
+  start_load(0);
+  run_alternating_lies();
+}
+
+// The limits of the first two liars stay in the vote, although both have replied honestly.
+TEST_F(AlternatingLiarTest, LargeLiesKeepTheirMarginsWhileADetourHidesTheEndOfOtherLies) {
+  paths[0].forward_delay = paths[1].forward_delay = 500us;
+  run_for(2min);
+  paths[2].server_error = paths[3].server_error = 300us;
+  run_for(200s);
+  paths[2].server_error = paths[3].server_error = 0us;
+  paths[2].forward_delay = paths[3].forward_delay = 1ms;
+  paths[4].server_error = paths[5].server_error = 200ms;
+  run_for(2min);
+  EXPECT_EQ(get_diagnostics().contradiction_count, 0);
+}
+
+TEST_F(AlternatingLiarTest, DriftBetweenSlowPollsDoesNotReduceAMargin) {
+  poll_interval = 16s;
+  run_for(10min);
+  paths[2].server_error = 500us;
+  run_for(20s);
+  EXPECT_NEAR(get_margin_us(2), 500, 30);
+}
+
+TEST_F(AlternatingLiarTest, SmallLiesBehindQueuesGetTheirWholeMarginOnAverage) {
+  constexpr int kTurnCount = 30;
+  set_on_all_paths(&ScriptedPath::root_distance, 2us);
+  set_on_all_paths(&ScriptedPath::queue_mean, 15us);
+  double margin_sum_us = 0;
+  for (int turn = 0; turn < kTurnCount; ++turn) {
+    run_for(7min);
+    paths[2].server_error = 120us;
+    run_for(10s);
+    margin_sum_us += get_margin_us(2);
+    paths[2].server_error = 0us;
+  }
+  EXPECT_GT(margin_sum_us / kTurnCount, 120);
+}
+
 TEST_F(AlternatingLiarTest, QueueInTheFirstExchangeOfALieDoesNotReduceItsMargin) {
   run_for(2min);
   step_with_queues(600us, 0us, 400us);
@@ -153,6 +197,15 @@ TEST_F(AlternatingLiarTest, QueueInTheFirstExchangeOfASmallerLieDoesNotMoveItsMa
   step_with_queues(300us, 0us, 0us);
   step_with_queues(200us, 0us, 1500us);
   EXPECT_NEAR(get_margin_us(2), 300, 30);
+}
+
+// The bound excludes the first offset, so the second one counts as a return, with its whole queue.
+TEST_F(AlternatingLiarTest, QueueInTheFirstExchangeOfALieAfterAnExcludedOneKeepsItsMargin) {
+  run_for(2min);
+  step_with_queues(600us, 0us, 0us);
+  step_with_queues(400us, 0us, 1500us);
+  EXPECT_GT(get_margin_us(2), 400);
+  EXPECT_LT(get_margin_us(2), 1530);
 }
 
 TEST_F(AlternatingLiarTest, LargeLieDoesNotHideTheStartOfASmallOne) {
@@ -284,7 +337,8 @@ TEST_F(AlternatingLiarTest, HonestRoutesThatSwapTheirAsymmetryCostOnlyTheSizeOfT
 }
 
 // Each reply of a relay has the midpoint and the half-width of an interval whose ends move.
-TEST_F(AlternatingLiarTest, ServersThatMoveWithinTheirAdvertisedErrorGetNoMargin) {
+TEST_F(AlternatingLiarTest, RelaysThatMoveWithinTheirAdvertisedErrorGetNoMargin) {
+  set_on_all_paths(&ScriptedPath::is_relay, true);
   for (const Duration max_distance : {50us, 900us}) {
     run_for(10min, [&] {
       for (std::size_t index = 0; index < paths.size(); ++index) {

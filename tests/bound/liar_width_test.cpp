@@ -4,6 +4,7 @@
 #include <random>
 
 #include "estimator/estimator.h"
+#include "support/open_bug.h"
 #include "support/scripted_network.h"
 
 namespace curlew {
@@ -51,6 +52,59 @@ TEST(LiarWidthTest, BoundIsNoWiderThanWithTheLiarsSilent) {
   }
   // Each update rounds the ends outward by a nanosecond.
   EXPECT_LE(max_excess_us, 0.01);
+}
+
+/// Two near liars give true time, which narrows the rate limits. They stop replying
+/// when `swap` of an honest path's delay changes its direction, after a gap in that path's replies.
+/// Returns by how much the bound is at most wider than with the liars silent.
+double measure_excess_width_us(Duration swap) {
+  constexpr std::size_t kLiarCount = 2;
+  constexpr EstimatorSettings kSettings{.server_count = 6};
+  ScriptedNetwork network;
+  network.set_on_all_paths(&ScriptedPath::queue_mean, 0us);
+  network.paths[2].forward_delay = network.paths[2].reverse_delay = 10us;
+  network.paths[3].forward_delay = 10us + swap;
+  network.paths[3].reverse_delay = 10us;
+  network.paths[4].forward_delay = 10us;
+  network.paths[4].reverse_delay = 900us;
+  network.paths[5].forward_delay = network.paths[5].reverse_delay = 900us;
+  for (std::size_t index = 0; index < kLiarCount; ++index) {
+    network.paths[index].forward_delay = network.paths[index].reverse_delay = 10us;
+  }
+  const auto with_liars = make_feed_forward_estimator(kSettings);
+  const auto without_liars = make_feed_forward_estimator(kSettings);
+  const auto add_exchange = [&](const Exchange& exchange) {
+    with_liars->add_exchange(exchange);
+    if (exchange.server_index >= kLiarCount) {
+      without_liars->add_exchange(exchange);
+    }
+  };
+  double max_excess_us = 0;
+  const auto compare_widths = [&] {
+    const Bound bound = with_liars->update_estimate(network.counter).value().bound;
+    const Bound honest = without_liars->update_estimate(network.counter).value().bound;
+    EXPECT_LE(bound.earliest, network.true_time);
+    EXPECT_GE(bound.latest, network.true_time);
+    max_excess_us = std::max(max_excess_us, to_microseconds((bound.latest - bound.earliest) -
+                                                            (honest.latest - honest.earliest)));
+  };
+  for (int second = 0; second < 600; ++second) {
+    network.paths[3].is_reachable = second < 200 || second >= 208;
+    if (second == 208) {
+      std::swap(network.paths[3].forward_delay, network.paths[3].reverse_delay);
+      network.paths[0].is_reachable = network.paths[1].is_reachable = false;
+    }
+    network.run_second(add_exchange, compare_widths);
+  }
+  return max_excess_us;
+}
+
+TEST(LiarWidthTest, LiarsRevealASwapOfAnHonestPathAndWidenTheBoundByAtMostItsSize) {
+  EXPECT_OPEN_BUG(measure_excess_width_us(140us), testing::Le(0.01), testing::Le(145),
+                  "journal/bug-liars-put-margin-on-honest-path.md");
+  // Both estimators miss the smaller swap, and both detect the larger one.
+  EXPECT_LE(measure_excess_width_us(40us), 0.01);
+  EXPECT_LE(measure_excess_width_us(400us), 0.01);
 }
 
 }  // namespace

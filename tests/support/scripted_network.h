@@ -21,6 +21,7 @@ struct ScriptedPath {
   Duration root_distance{15'259};
   MinDelays min_delays;
   bool is_reachable = true;
+  bool is_relay = false;
 
   [[nodiscard]] Duration draw_forward_delay(std::mt19937& random) const {
     return forward_delay + draw_wait(random);
@@ -51,6 +52,9 @@ class ScriptedNetwork {
                       .counter_send = counter,
                       .root_distance = path.root_distance,
                       .min_delays = path.min_delays};
+    if (path.is_relay) {
+      exchange.advertised_error = {.root_distance = path.root_distance, .is_relay = true};
+    }
     advance_time(path.draw_forward_delay(random));
     exchange.server_receive = exchange.server_transmit = true_time + path.server_error;
     advance_time(path.draw_reverse_delay(random));

@@ -67,7 +67,8 @@ void BoundEstimator::log_exchange(const Exchange& exchange, CounterTime now) {
 }
 
 // A server that the bound excludes is one of the tolerated liars, beside any whose lie is older
-// than its margin, once each of those has replied since. Its vote then needs no margin.
+// than its margin, once all other limits in the vote date from its lie. Its vote then needs no
+// margin. A later reply is not enough, because a queue can hide that its server's lie has ended.
 Interval<Duration> BoundEstimator::find_margin(std::size_t server_index, CounterTime now) const {
   const SourceMonitor& monitor = monitors_[server_index];
   if (!monitor.get_shifts().has_margin(now)) [[likely]] {
@@ -76,8 +77,8 @@ Interval<Duration> BoundEstimator::find_margin(std::size_t server_index, Counter
   const CausalBound& bound = window_->get_bound();
   bool is_known_liar = bound.excludes_source(server_index, now);
   for (std::size_t index = 0; is_known_liar && index < monitors_.size(); ++index) {
-    is_known_liar = monitors_[index].get_last_counter() >= monitor.get_steady_since() ||
-                    !bound.get_source_interval(index, now);
+    is_known_liar = index == server_index || !bound.get_source_interval(index, now) ||
+                    bound.get_limits(index).get_oldest_send() >= monitor.get_steady_since();
   }
   return is_known_liar ? Interval<Duration>{} : monitor.get_shifts().get_margin(now);
 }

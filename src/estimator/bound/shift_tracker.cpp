@@ -17,6 +17,16 @@ Duration clamp_offset(Duration offset) {
   return std::clamp(offset, -kMaxShiftOffset, kMaxShiftOffset);
 }
 
+/// Returns how far the server's time may jump without a shift. Only a relay's moves across its
+/// whole advertised error; any other server could hide a lie of that error's size in such a jump.
+Duration get_free_movement(const Exchange& exchange) {
+  // One step of NTP's root distance, with the rounding tolerance.
+  constexpr Duration kMaxFreeError{15'310};
+  const Duration error = get_max_honest_error(exchange);
+  const bool is_relay = exchange.advertised_error && exchange.advertised_error->is_relay;
+  return 2 * (is_relay ? error : std::min(error, kMaxFreeError));
+}
+
 }  // namespace
 
 ShiftTracker::ShiftTracker(const SavedShifts& saved) : restored_(saved), expiry_(saved.expiry) {
@@ -51,17 +61,25 @@ std::optional<Duration> ShiftTracker::find_jitter() const {
                                      : std::min(jitter, sorted[2 * kQuartileCount] - sorted[0]);
 }
 
-// The result rises from zero to the whole deficit within a third of the tolerance. Other servers
-// affect the drift limits and so `width`, and a step here would let them switch a margin on.
-Duration ShiftTracker::measure_shift(Duration width, Duration expected_width) const {
-  const Duration max_threshold = std::min(get_min_round_trip(), expected_width - kMinShift);
-  if (width >= std::max(max_threshold, Duration{})) [[likely]] {
+// The result rises from zero to the whole deficit four times as fast as `width` falls. Other
+// servers affect the drift limits and so `width`, and a step here would let them switch a margin
+// on.
+Duration ShiftTracker::measure_shift(Duration width, Duration expected_width, Duration min_width,
+                                     Duration aging) const {
+  if (width >= std::max(std::min(min_width, expected_width - kMinShift), Duration{})) [[likely]] {
     return {};
   }
-  const Duration threshold =
-      std::max(max_threshold - find_jitter().value_or(expected_width), Duration{});
+  const std::optional<Duration> jitter = find_jitter();
+  const Duration threshold = jitter
+                                 ? std::max(std::min({min_width - *jitter, expected_width - *jitter,
+                                                      expected_width - kMinShift - *jitter / 2}),
+                                            Duration{})
+                                 : Duration{};
   const Duration excess = std::max(threshold - width, Duration{});
-  return excess + std::min(3 * std::min(excess, kLiarWindow), expected_width - threshold);
+  // The queues and the opposite limit's age each hide a part of the shift.
+  const Duration max_hidden_shift =
+      expected_width - threshold + jitter.value_or(Duration{}) + aging;
+  return excess + std::min(3 * std::min(excess, kLiarWindow), max_hidden_shift);
 }
 
 void ShiftTracker::advance_limits(CounterTime counter, const TimeInterval& measured,
@@ -96,7 +114,8 @@ bool ShiftTracker::add_exchange(const Exchange& exchange, const CausalBound& bou
   Duration shift{};
   Duration max_direct_width = std::max(path_width, width);
   if (is_low_set != is_high_set) {
-    const Duration kept_width = (is_low_set ? ends_.high : ends_.low).get_direct_width();
+    const End& kept_end = is_low_set ? ends_.high : ends_.low;
+    const Duration kept_width = kept_end.get_direct_width();
     const bool is_long_detour = path_width / 2 > kept_width;
     // A long detour that moves to the other direction only in part may be a freeze of the counter.
     const bool is_partial_swap = is_long_detour && width - kept_width > path_width / 8;
@@ -104,8 +123,10 @@ bool ShiftTracker::add_exchange(const Exchange& exchange, const CausalBound& bou
     const Duration earlier_width =
         previous.get_width() - (is_low_set ? ends_.low : ends_.high).growth / 2;
     const Duration max_width = is_partial_swap ? path_width : std::min(path_width, kept_width);
-    shift = measure_shift(
-        width, width < Duration::zero() ? path_width : std::clamp(earlier_width, {}, max_width));
+    const Duration expected_width =
+        width < Duration::zero() ? path_width : std::clamp(earlier_width, {}, max_width);
+    shift = measure_shift(width, expected_width, path_width - get_free_movement(exchange),
+                          std::clamp(earlier_width - expected_width, {}, kept_end.growth / 2));
     if (shift > Duration::zero()) [[unlikely]] {
       apply_shift(is_low_set ? shift : -shift, previous, measured, path_width, bound);
     }

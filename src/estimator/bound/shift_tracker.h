@@ -22,9 +22,9 @@ struct SavedShifts {
 ///
 /// Invariant: the tracked interval, which is the intersection of the server's limits, is never
 /// narrower than the path's round trip, less a tolerance. An honest server on a constant route
-/// keeps that by itself, whatever it does within its advertised error. Otherwise the new limit
-/// moves the opposite one, and that movement is a shift. With its margin, the server's vote
-/// includes each offset of the last kLiarWindow at which it may have been honest.
+/// keeps that by itself, and so does a relay that moves within its advertised error. Otherwise the
+/// new limit moves the opposite one, and that movement is a shift. With its margin, the server's
+/// vote includes each offset of the last kLiarWindow at which it may have been honest.
 class ShiftTracker {
  public:
   ShiftTracker() = default;
@@ -75,8 +75,10 @@ class ShiftTracker {
   /// inflate, or std::nullopt if there are too few.
   [[nodiscard]] std::optional<Duration> find_jitter() const;
   [[nodiscard]] Duration get_min_round_trip() const;
-  /// Returns by how much an interval of `width` must widen to restore the invariant.
-  [[nodiscard]] Duration measure_shift(Duration width, Duration expected_width) const;
+  /// Returns by how much an interval of `width` must widen to restore the invariant. An
+  /// honest server keeps `min_width`, and the opposite limit has moved outward by `aging`.
+  [[nodiscard]] Duration measure_shift(Duration width, Duration expected_width, Duration min_width,
+                                       Duration aging) const;
   /// Starts again from `measured` if the limits are unset or older than kLiarWindow.
   void advance_limits(CounterTime counter, const TimeInterval& measured,
                       const DriftIntegrator& integrator);

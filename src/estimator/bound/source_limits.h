@@ -67,6 +67,11 @@ struct SourceLimits {
     return normalized.advance_by(integral);
   }
 
+  /// Returns the earlier counter_send of the exchanges behind the two limits.
+  [[nodiscard]] CounterTime get_oldest_send() const {
+    return std::min(low.expiry, high.expiry) - kLiarWindow;
+  }
+
   TimeInterval normalized;
   Origin low;
   Origin high;

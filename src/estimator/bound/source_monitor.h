@@ -62,8 +62,6 @@ class SourceMonitor {
   /// Returns the counter value since which the server's offset has been constant.
   [[nodiscard]] CounterTime get_steady_since() const { return steady_since_; }
 
-  [[nodiscard]] CounterTime get_last_counter() const { return last_counter_; }
-
   /// Returns the counter value at which the server will have missed several polls in a row.
   [[nodiscard]] CounterTime get_fresh_until() const {
     return last_counter_ + kFreshPollCount * poll_interval_;
