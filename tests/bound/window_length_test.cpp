@@ -4,6 +4,7 @@
 
 #include "bound/bound_driver.h"
 #include "estimator/bound/bound_estimator.h"
+#include "estimator/bound/bound_window.h"
 #include "estimator/bound/saved_state.h"
 
 namespace curlew {
@@ -226,6 +227,32 @@ TEST(WindowLengthTest, RejectsInheritedBoundsThatAreOutOfOrder) {
   EXPECT_FALSE(is_valid(40s, 10s, 100s));
   EXPECT_FALSE(is_valid(10s, 101s, 100s));
   EXPECT_FALSE(is_valid(10s, 40s, 101s));
+}
+
+TEST(BoundWindowTest, MoveThatWouldEndTheBoundIsRetriedOnlyAfterOneStep) {
+  ScriptedNetwork network;
+  BoundWindow window({.server_count = 6}, network.counter);
+  const CounterTime start = window.get_log().get_window_start();
+  const auto run_for = [&](Duration duration) {
+    for (const Duration end = network.elapsed + duration; network.elapsed < end;) {
+      network.run_second(
+          [&](const Exchange& exchange) { window.add_exchange(exchange); },
+          [&] { EXPECT_TRUE(window.close_round({.counter = network.counter, .liar_count = 2})); });
+    }
+  };
+  run_for(10s);
+  network.set_on_all_paths(&ScriptedPath::is_reachable, false);
+  run_for(4min);
+  EXPECT_TRUE(window.limit_length(kLiarWindow));
+  EXPECT_EQ(window.get_log().get_window_start(), start);
+
+  network.set_on_all_paths(&ScriptedPath::is_reachable, true);
+  run_for(5s);
+  EXPECT_TRUE(window.limit_length(kLiarWindow));
+  EXPECT_EQ(window.get_log().get_window_start(), start);
+  run_for(20s);
+  EXPECT_TRUE(window.limit_length(kLiarWindow));
+  EXPECT_GT(window.get_log().get_window_start(), start);
 }
 
 }  // namespace

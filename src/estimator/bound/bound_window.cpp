@@ -46,7 +46,7 @@ std::optional<BoundWindow> BoundWindow::replay_log(ExchangeLog log,
     return std::nullopt;
   }
   BoundWindow window(settings, log.start);
-  window.replayed_round_count_ = log.rounds.size();
+  window.compacted_round_count_ = log.rounds.size();
   window.log_ = std::move(log);
   window.bound_ = std::move(*bound);
   return window;
@@ -57,18 +57,24 @@ bool BoundWindow::close_round(VoteRound round) {
   round.reset_servers = std::exchange(open_round.reset_servers, {});
   round.exchanges = open_round.exchanges;
   open_round.exchanges.clear();
-  return bound_.close_round(log_.rounds.emplace_back(std::move(round))) &&
-         (log_.rounds.size() - replayed_round_count_ < kMaxNewRoundCount ||
-          move_window(log_.get_window_start()));
+  if (!bound_.close_round(log_.rounds.emplace_back(std::move(round)))) {
+    return false;
+  }
+  if (log_.rounds.size() - compacted_round_count_ < kMaxNewRoundCount) [[likely]] {
+    return true;
+  }
+  compacted_round_count_ = log_.rounds.size();
+  return move_window(log_.get_window_start());
 }
 
 bool BoundWindow::limit_length(Duration length) {
   const CounterTime expiry = bound_.get_counter() - length;
-  if (log_.get_window_start() > expiry) {
+  if (log_.get_window_start() > expiry || bound_.get_counter() < next_move_counter_) {
     return true;
   }
   // The start is a multiple of the step, so it does not depend on when a quorum allowed a move.
   const Duration step = length / kWindowStepCount;
+  next_move_counter_ = bound_.get_counter() + kLiarWindow / kWindowStepCount;
   return move_window(expiry + step - expiry.time_since_epoch() % step);
 }
 

@@ -38,6 +38,7 @@ class BoundWindow {
   [[nodiscard]] bool close_round(VoteRound round);
 
   /// Shortens the window if it has reached `length` at the last vote, unless that ends the bound.
+  /// Each attempt replays the log, so the next one then waits for an eighth of kLiarWindow.
   [[nodiscard]] bool limit_length(Duration length);
 
   /// Returns the closed rounds, merged as far as the bound permits.
@@ -60,7 +61,10 @@ class BoundWindow {
   EstimatorSettings settings_;
   ExchangeLog log_;
   CausalBound bound_;
-  std::size_t replayed_round_count_ = 0;
+  /// The log's size at the last replay or attempt to compact it.
+  std::size_t compacted_round_count_ = 0;
+  /// Delays the retry of a move that would have ended the bound. A successful move resets it.
+  CounterTime next_move_counter_;
   /// Has the first `undeclared_round_count_` rounds. If there are any, unset means a contradiction.
   std::optional<CausalBound> undeclared_bound_;
   std::size_t undeclared_round_count_ = 0;
