@@ -35,6 +35,25 @@ A suspect declaration or a duplicate reply invalidates proofs without an alarm. 
 | A flag in the segment | 91.3% | Dropped: it needed the page's last free bit, and a segment that is replaced at its start is never recorded. |
 | History version 6 records withdrawals; a widening by an eighth also ends a chord | 91.3% | Chosen. The widening test remains for shift margins and small counter jumps. |
 
+At first a withdrawal only ended the chord, and the withdrawn proofs still narrowed the instants before it. With a real `Host`, declarations that became false by 20 us
+and were removed a minute later gave refined intervals that missed true time where the served ones held it. A duplicate reply beside f liars can do the same inside the
+fault model. A withdrawal or a change of the settings now drops 3 minutes of proofs, as an alarm does. That changed no share on `realistic/tuned-site` (24 hosts, seed 9911)
+or `storm-realistic` (24 hosts, seed 9921; 12 hosts with `--route-floors`, seed 9922).
+
+## The merge's time
+
+Each input loaded its own 5 minutes of history at a time, at 0.35 ms a load. The inputs of a host now share the loads, within the captures' budget of 4 days.
+These are CPU seconds with a history of 20 days, of which 0.4 s is the search for late evidence.
+
+| Input | `--as-served` | Own loads | Shared loads |
+| --- | --- | --- | --- |
+| 100 files of one host, 100,000 events in a day | 0.16 | 10.4 | 0.9 |
+| One file of 5,000 shuffled events in 70 minutes | 0.01 | 1.75 | 0.57 |
+| One file of 20,000 events in 20 days | 0.04 | 2.3, with 17 MB | 2.3, with 98 MB |
+
+Many sparse files that each span more than their host's share of the budget still load the rest separately. Refining after the merge would read each history in order,
+but a slice needs the refined intervals of the events that it drops.
+
 ## The audit's time
 
 The limit was a quarter more. These are ratios of CPU time to the parent commit, on 20 days from `history_generator --noisy`.
@@ -45,6 +64,7 @@ The limit was a quarter more. These are ratios of CPU time to the parent commit,
 | Join a span's parts, decide most spans from their ends, and inline the refiner. The grading as served also skips its search in a span that is always above the tolerance. | 1.18 | 1.19 | 1.20 | 1.15 |
 
 The changes of the second row were measured together. One of them speeds up the grading as served, so the last three ratios understate what refinement alone costs.
+Against the same build without refinement, the four ratios are 1.21, 1.22, 1.35 and 1.35.
 In `simulate`, the recorder, the refiner and their scoring take 0.4% of the samples.
 
 ## Not built

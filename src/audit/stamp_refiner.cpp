@@ -60,17 +60,18 @@ void StampRefiner::set_refined_history(std::shared_ptr<const RefinedHistory> his
   std::ranges::stable_sort(spans_, {}, &DatedSpan::begin_ns);
 }
 
-std::optional<Stamp> StampRefiner::refine_stamp(const Stamp& stamp) {
+std::optional<Stamp> StampRefiner::refine_stamp(const Stamp& stamp, Cursor& cursor) const {
+  auto& [span_index, limits] = cursor;
   if (spans_.empty() || stamp.time_ns < spans_.front().begin_ns) {
     return std::nullopt;
   }
-  if (stamp.time_ns < spans_[span_index_].begin_ns ||
-      (span_index_ + 1 < spans_.size() && stamp.time_ns >= spans_[span_index_ + 1].begin_ns)) {
-    span_index_ = std::ranges::upper_bound(spans_, stamp.time_ns, {}, &DatedSpan::begin_ns) -
-                  spans_.begin() - 1;
-    limits_ = {};
+  if (stamp.time_ns < spans_[span_index].begin_ns ||
+      (span_index + 1 < spans_.size() && stamp.time_ns >= spans_[span_index + 1].begin_ns)) {
+    span_index = std::ranges::upper_bound(spans_, stamp.time_ns, {}, &DatedSpan::begin_ns) -
+                 spans_.begin() - 1;
+    limits = {};
   }
-  const DatedSpan& dated = spans_[span_index_];
+  const DatedSpan& dated = spans_[span_index];
   const CounterTicks counter = invert_estimate(dated.span, stamp.time_ns);
   const RecordedTime served = evaluate_recorded_time(dated.span.segment, counter);
   const auto is_near = [](std::int64_t left_ns, std::int64_t right_ns) {
@@ -81,10 +82,10 @@ std::optional<Stamp> StampRefiner::refine_stamp(const Stamp& stamp) {
       !is_near(served.latest_ns, stamp.latest_ns)) {
     return std::nullopt;
   }
-  if (!limits_.contains(counter)) {
-    limits_ = history_->find_limits(run_keys_[dated.run_index], counter);
+  if (!limits.contains(counter)) {
+    limits = history_->find_limits(run_keys_[dated.run_index], counter);
   }
-  const RecordedTime refined = history_->refine_time(limits_, served, counter);
+  const RecordedTime refined = history_->refine_time(limits, served, counter);
   // An unchanged end stays as the stamp has it.
   constexpr std::int64_t kMarginNs = 2 * kMaxInversionErrorNs;
   return Stamp{stamp.time_ns, std::max(stamp.earliest_ns, refined.earliest_ns - kMarginNs),

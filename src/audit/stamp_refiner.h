@@ -12,9 +12,16 @@ namespace curlew {
 /// Returns the served times and estimates of the spans of `block`.
 [[nodiscard]] ValueRange find_served_times(const HistoryBlock& block);
 
-/// Narrows stamps that a host served, which have no counter value.
+/// Narrows stamps that a host served, which have no counter value. Its const functions are
+/// thread-safe.
 class StampRefiner {
  public:
+  /// What one StampRefiner found for the last stamp, which makes nearby stamps faster.
+  struct Cursor {
+    std::size_t span_index = 0;
+    RefinedLimits limits;
+  };
+
   /// Keeps in memory only the history of the served times in `range`.
   explicit StampRefiner(ValueRange range) : range_(range) {}
 
@@ -25,7 +32,7 @@ class StampRefiner {
 
   /// Returns std::nullopt unless the history has a counter value with the time and the interval of
   /// `stamp`. That excludes another host's stamp, and one that covers a range of instants.
-  [[nodiscard]] std::optional<Stamp> refine_stamp(const Stamp& stamp);
+  [[nodiscard]] std::optional<Stamp> refine_stamp(const Stamp& stamp, Cursor& cursor) const;
 
  private:
   struct DatedSpan {
@@ -39,9 +46,6 @@ class StampRefiner {
   /// Sorted by `begin_ns`.
   std::vector<DatedSpan> spans_;
   std::shared_ptr<const RefinedHistory> history_;
-  // Those of the last stamp.
-  std::size_t span_index_ = 0;
-  RefinedLimits limits_;
 };
 
 }  // namespace curlew

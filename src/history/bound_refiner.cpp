@@ -102,13 +102,13 @@ std::optional<RecordedTime> RefinedLimits::find_proved_time(const RecordedTime& 
   }
   std::int64_t earliest_ns = lower ? -lower->evaluate_limit(counter) : served.earliest_ns;
   std::int64_t latest_ns = upper ? upper->evaluate_limit(counter) : served.latest_ns;
+  // Limits that exclude each other are wrong, or are those of another instant with this counter.
+  if (std::max(earliest_ns, served.earliest_ns) > std::min(latest_ns, served.latest_ns)) {
+    return unrefined;
+  }
   if (is_proved) {
     earliest_ns = std::max(earliest_ns, served.earliest_ns);
     latest_ns = std::min(latest_ns, served.latest_ns);
-  }
-  // Proofs that exclude each other show that one of them is wrong.
-  if (earliest_ns > latest_ns) {
-    return unrefined;
   }
   RecordedTime proved = served;
   proved.route_compensated = false;
@@ -195,16 +195,20 @@ std::optional<ProofChord> BoundRefiner::ProofHull::find_chord(CounterTicks count
   horizon_ticks_ = std::min(to_ticks(kRefinementHorizon), kMaxSpanTicks);
   delay_ticks_ = to_ticks(kRefinementDelay);
   detection_ticks_ = to_ticks(kChainDetectionDelay);
-  if (block.withdrawals && block.withdrawals->latest != 0) {
+  const bool has_withdrawal = block.withdrawals && block.withdrawals->latest != 0;
+  if (has_withdrawal) {
     // A segment starts up to 1 ms after its publication.
     withdrawals_ = {
         block.withdrawals->earliest,
         block.withdrawals->latest + block.counter_identity.nominal_ticks_per_second / 500};
   }
   const bool has_new_settings = update_settings(block);
+  if (has_new_settings) {
+    end_chain(end_counter_, horizon_ticks_);
+  }
   if (!block.spans.empty() && block.spans.back().end_counter > end_counter_) {
     const bool is_continuous = block.get_begin_counter() == end_counter_;
-    if (has_new_settings || !is_continuous) {
+    if (!is_continuous) {
       end_chain(end_counter_, detection_ticks_);
     }
     // The block does not show which of its proofs rest on an earlier daemon or earlier settings.
@@ -214,8 +218,9 @@ std::optional<ProofChord> BoundRefiner::ProofHull::find_chord(CounterTicks count
       }
     }
     end_counter_ = block.spans.back().end_counter;
-  } else if (has_new_settings) {
-    end_chain(end_counter_, detection_ticks_);
+  }
+  if (has_withdrawal) {
+    end_chain(withdrawals_.earliest, horizon_ticks_);
   }
   for (const AlarmRecord& record : block.alarms) {
     if (invalidates_proofs(record)) {

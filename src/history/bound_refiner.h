@@ -13,7 +13,8 @@ namespace curlew {
 /// No proof narrows the interval of an instant that is further away than this.
 inline constexpr Duration kRefinementHorizon = kLiarWindow;
 
-/// An alarm invalidates the proofs of the preceding horizon, so a limit is final after two.
+/// An alarm, a withdrawal or a change of the settings invalidates the proofs of the preceding
+/// horizon, so a limit is final after two.
 inline constexpr Duration kRefinementDelay = 2 * kRefinementHorizon + std::chrono::seconds{10};
 
 /// The proved limits on the time of one counter value.

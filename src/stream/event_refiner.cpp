@@ -17,33 +17,35 @@ void EventRefiner::refine_events(std::span<StampedEvent> events) {
     if (!event.is_synchronized && event.estimate_kind != EstimateKind::kProved) {
       continue;
     }
-    StampRefiner* const refiner = load_window(event.stamp.time_ns);
+    Window* const window = load_window(event.stamp.time_ns);
     const std::optional<Stamp> refined =
-        refiner != nullptr ? refiner->refine_stamp(event.stamp) : std::nullopt;
+        window != nullptr ? window->refiner->refine_stamp(event.stamp, window->cursor)
+                          : std::nullopt;
     event.stamp = refined.value_or(event.stamp);
     ++stamp_count_;
     unknown_count_ += refined ? 0 : 1;
   }
 }
 
-StampRefiner* EventRefiner::load_window(std::int64_t time_ns) {
+EventRefiner::Window* EventRefiner::load_window(std::int64_t time_ns) {
   if (error_ || time_ns < 0 || time_ns >= kMaxTimeNs) {
     return nullptr;
   }
   const std::int64_t first_ns = time_ns - time_ns % kStampWindowNs;
   if (windows_[0] && windows_[0]->first_ns == first_ns) [[likely]] {
-    return &windows_[0]->refiner;
+    return &*windows_[0];
   }
   std::swap(windows_[0], windows_[1]);
   if (!windows_[0] || windows_[0]->first_ns != first_ns) {
-    Result<StampRefiner> refiner = history_.load_stamps({first_ns, first_ns + kStampWindowNs - 1});
+    auto refiner = history_.load_stamps({first_ns, first_ns + kStampWindowNs - 1},
+                                        catalog_.get_window_duration().count() / kStampWindowNs);
     if (!refiner) {
       error_ = refiner.error();
       return nullptr;
     }
     windows_[0] = {first_ns, std::move(*refiner)};
   }
-  return &windows_[0]->refiner;
+  return &*windows_[0];
 }
 
 void EventRefiner::add_warnings(SourceSummary& summary) {

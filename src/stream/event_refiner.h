@@ -2,10 +2,12 @@
 
 #include <array>
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <span>
 
 #include "audit/stamp_refiner.h"
+#include "stream/capture_catalog.h"
 #include "stream/event_batch.h"
 #include "stream/host_history.h"
 #include "stream/merge_summary.h"
@@ -16,8 +18,9 @@ namespace curlew {
 /// history lacks keeps its interval.
 class EventRefiner {
  public:
-  /// Keeps the reference. Does no I/O.
-  explicit EventRefiner(HostHistory& history) : history_(history) {}
+  /// Keeps the references. Does no I/O.
+  EventRefiner(HostHistory& history, const CaptureCatalog& catalog)
+      : history_(history), catalog_(catalog) {}
 
   void refine_events(std::span<StampedEvent> events);
 
@@ -27,13 +30,15 @@ class EventRefiner {
  private:
   struct Window {
     std::int64_t first_ns = 0;
-    StampRefiner refiner;
+    std::shared_ptr<const StampRefiner> refiner;
+    StampRefiner::Cursor cursor;
   };
 
   /// Returns nullptr if the history is unreadable.
-  [[nodiscard]] StampRefiner* load_window(std::int64_t time_ns);
+  [[nodiscard]] Window* load_window(std::int64_t time_ns);
 
   HostHistory& history_;
+  const CaptureCatalog& catalog_;
   std::array<std::optional<Window>, 2> windows_;  ///< The most recently used is first.
   std::optional<Error> error_;
   std::uint64_t stamp_count_ = 0;

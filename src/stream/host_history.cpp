@@ -80,18 +80,30 @@ Result<std::shared_ptr<const HostHistory::Window>> HostHistory::read_window(std:
                                   &history_->get_contradiction_finder());
 }
 
-Result<StampRefiner> HostHistory::load_stamps(ValueRange range) {
+Result<std::shared_ptr<const StampRefiner>> HostHistory::load_stamps(ValueRange range,
+                                                                     std::size_t max_count) {
   // About 10 minutes of history.
   constexpr std::size_t kStampExtentSize = std::size_t{128} << 10;
   const std::scoped_lock lock(mutex_);
+  auto& refiners = stamp_refiners_by_first_ns_;
+  if (const auto entry = refiners.find(range.min_value); entry != refiners.end()) {
+    return entry->second;
+  }
   if (!stamp_index_) {
     HistorySelection selection = selection_;
     selection.value_kind = ValueKind::kServedTime;
     selection.extent_size = kStampExtentSize;
     stamp_index_ = IndexedHistory::create_index(std::move(selection));
   }
-  return stamp_index_->and_then(
-      [range](const IndexedHistory& index) { return index.load_stamps(range); });
+  CURLEW_ASSIGN_OR_RETURN(StampRefiner refiner,
+                          stamp_index_->and_then([range](const IndexedHistory& index) {
+                            return index.load_stamps(range);
+                          }));
+  // The merge advances in time, so the earliest range is the least likely to be needed again.
+  if (!refiners.empty() && refiners.size() >= max_count) {
+    refiners.erase(refiners.begin());
+  }
+  return refiners[range.min_value] = std::make_shared<StampRefiner>(std::move(refiner));
 }
 
 Result<> HostHistory::add_neighbor_samples(const Window& window, bool is_later,

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <filesystem>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -58,8 +59,10 @@ class HostHistory {
   [[nodiscard]] Result<std::shared_ptr<const Window>> load_window(std::int64_t time_ns,
                                                                   Duration duration);
 
-  /// Loads the history of the served times in `range`. The first call also reads all of it.
-  [[nodiscard]] Result<StampRefiner> load_stamps(ValueRange range);
+  /// Returns the history of the served times in `range`, and keeps up to `max_count` results for
+  /// the host's other inputs. Ranges are equal or disjoint. The first call also reads all of it.
+  [[nodiscard]] Result<std::shared_ptr<const StampRefiner>> load_stamps(ValueRange range,
+                                                                        std::size_t max_count);
 
   /// As ClockCorrections::find_correction(). `window` contains `time_ns`. May read the history
   /// before and after it.
@@ -89,6 +92,7 @@ class HostHistory {
   std::array<std::shared_ptr<const Window>, 2> windows_;  ///< The most recently used is first.
   std::optional<IndexedHistory> history_;
   std::optional<Result<IndexedHistory>> stamp_index_;
+  std::map<std::int64_t, std::shared_ptr<const StampRefiner>> stamp_refiners_by_first_ns_;
   bool has_reported_defects_ = false;
   std::mutex correction_mutex_;  ///< Acquired before `mutex_`.
 };

@@ -97,7 +97,7 @@ OpenedReader open_detected_format(InputFile file, ReaderContext& context) {
     // Beside captures, each stamp file needs some --state-dir, even if it has no history.
     (*reader)->get_summary().warnings.push_back(history.error().message);
   } else if (reader && *history != nullptr) {
-    (*reader)->set_history(**history);
+    (*reader)->set_history(**history, context.capture_catalog);
   }
   return reader;
 }

@@ -86,8 +86,10 @@ class StampReader {
   /// first. On an error, `batch` has the events before the defect.
   [[nodiscard]] virtual Result<bool> read_events(EventBatch& batch, std::size_t byte_count) = 0;
 
-  /// Makes read_refined_events() narrow the intervals. Keeps the reference.
-  void set_history(HostHistory& history) { refiner_ = std::make_unique<EventRefiner>(history); }
+  /// Makes read_refined_events() narrow the intervals. Keeps the references.
+  void set_history(HostHistory& history, const CaptureCatalog& catalog) {
+    refiner_ = std::make_unique<EventRefiner>(history, catalog);
+  }
   /// As read_events(), with the intervals that the history proves, if there is one.
   [[nodiscard]] Result<bool> read_refined_events(EventBatch& batch, std::size_t byte_count);
 

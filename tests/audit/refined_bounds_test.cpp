@@ -48,7 +48,8 @@ class RefinedBoundsTest : public RecordedHistoryTest {
   /// share of the answers that it narrows.
   double check_refined_answers() {
     const ValueRange all_values{0, INT64_MAX};
-    StampRefiner stamp_refiner =
+    StampRefiner::Cursor cursor;
+    const StampRefiner stamp_refiner =
         index_history(ValueKind::kServedTime).load_stamps(all_values).value();
     // Unlike the commands, this has no help from the search for contradictions.
     std::map<std::pair<std::string, std::uint64_t>, BoundRefiner> refiners;
@@ -61,7 +62,7 @@ class RefinedBoundsTest : public RecordedHistoryTest {
         return interval.earliest_ns <= time_ns && time_ns <= interval.latest_ns;
       };
       const Stamp served = *reading.get_stamp();
-      const Stamp stamp = stamp_refiner.refine_stamp(served).value_or(served);
+      const Stamp stamp = stamp_refiner.refine_stamp(served, cursor).value_or(served);
       narrowed_count += stamp != served ? 1 : 0;
       EXPECT_EQ(holds_true_time(stamp), holds_true_time(served)) << true_ns;
       for (const auto& [run, refiner] : refiners) {
@@ -161,11 +162,13 @@ TEST_F(RefinedBoundsTest, AuditRefinesNothingNearAContradictedTime) {
 
 TEST_F(RefinedBoundsTest, StampOfAnotherHostIsNotRefined) {
   run_for(2min);
-  StampRefiner refiner = index_history(ValueKind::kServedTime).load_stamps({0, INT64_MAX}).value();
+  StampRefiner::Cursor cursor;
+  const StampRefiner refiner =
+      index_history(ValueKind::kServedTime).load_stamps({0, INT64_MAX}).value();
   Stamp stamp = *answers[answers.size() - 3000].reading.get_stamp();
-  EXPECT_TRUE(refiner.refine_stamp(stamp));
+  EXPECT_TRUE(refiner.refine_stamp(stamp, cursor));
   stamp.latest_ns += 10;
-  EXPECT_FALSE(refiner.refine_stamp(stamp));
+  EXPECT_FALSE(refiner.refine_stamp(stamp, cursor));
 }
 
 TEST_F(RefinedBoundsTest, NoChordSpansASuspend) {
@@ -219,6 +222,28 @@ TEST_F(RefinedBoundsTest, NoChordSpansAWeakenedDeclaration) {
   });
   EXPECT_TRUE(std::ranges::any_of(
       blocks, [](const HistoryBlock& block) { return block.withdrawals->latest != 0; }));
+}
+
+// The host cannot detect that the declarations become false, and the operator removes them.
+TEST_F(RefinedBoundsTest, WithdrawnProofsMakeNoAnswerWrong) {
+  expected_error.reset();
+  for (std::size_t index = 0; index < servers.size(); ++index) {
+    servers[index].forward_delay = servers[index].reverse_delay = 200us;
+    settings.servers[index].min_delays = {195us, 195us};
+  }
+  host->reconfigure(settings, read_counter());
+  run_for(4min);
+  for (TestServer& server : servers) {
+    server.forward_delay = 175us;
+    server.reverse_delay = 260us;
+  }
+  run_for(1min);
+  for (ServerSettings& server : settings.servers) {
+    server.min_delays = {};
+  }
+  host->reconfigure(settings, read_counter());
+  run_for(1min);
+  EXPECT_GT(check_refined_answers(), 0.1);
 }
 
 class RefinedLeapSecondTest : public RefinedBoundsTest, public testing::WithParamInterface<int> {};

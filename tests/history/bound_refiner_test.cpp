@@ -199,6 +199,26 @@ TEST_F(TwoProofsTest, WithdrawalEndsTheChord) {
             60);
 }
 
+TEST_F(TwoProofsTest, WithdrawalRemovesTheProofsThatPrecedeIt) {
+  EXPECT_EQ(find_middle_bound_us([](int second, HistoryBlock& block) {
+              if (second == 65) {
+                block.withdrawals = {block.end_counter, block.end_counter};
+              }
+            }),
+            60);
+}
+
+// A history before version 6 does not show whether the change withdrew them.
+TEST_F(TwoProofsTest, ChangedSettingsRemoveTheProofsThatPrecedeThem) {
+  EXPECT_EQ(find_middle_bound_us([](int second, HistoryBlock& block) {
+              block.withdrawals.reset();
+              if (second >= 65) {
+                block.declarations.emplace();
+              }
+            }),
+            60);
+}
+
 TEST_F(TwoProofsTest, ChangedSettingsEndTheChord) {
   EXPECT_EQ(find_bound_after_edit_us(
                 [](HistoryBlock& block) { block.servers[0].is_declaration_disproved = true; }),
@@ -288,6 +308,26 @@ TEST_F(TwoProofsTest, CarriedAnswerBecomesProvedOnlyIfTheProofIsAsNarrow) {
         30, 31, [bound_ns](Publication& publication) { carry_ends(publication, bound_ns); }));
     EXPECT_EQ(time.route_compensated, bound_ns < 40'000);
     EXPECT_EQ((time.latest_ns - time.time_ns) / 1000, std::min<std::int64_t>(bound_ns / 1000, 40));
+  }
+}
+
+// After a restart of the counter, a new page file repeats the first run's ID and counter values.
+TEST_F(TwoProofsTest, ProofsOfAnotherInstantLeaveAnAnswerUnchanged) {
+  BoundRefiner refiner;
+  for (int second = 0; second < 70; ++second) {
+    refiner.add_block(make_proof_block(make_proof_span(make_publication(second))));
+  }
+  for (const Duration offset : {-1h, 1h}) {
+    for (const bool is_carried : {false, true}) {
+      epoch_ns = kTestEpochNs + offset.count();
+      Publication publication = make_publication(30);
+      if (is_carried) {
+        carry_ends(publication, 35'000);
+      }
+      const RecordedTime time = refine_span(refiner, make_proof_span(publication), 30 * kOneSecond);
+      EXPECT_LE(time.earliest_ns, publication.earliest_ns);
+      EXPECT_GE(time.latest_ns, publication.latest_ns);
+    }
   }
 }
 
