@@ -51,13 +51,14 @@ EventRefiner::Window* EventRefiner::load_window(std::int64_t time_ns) {
 void EventRefiner::add_warnings(SourceSummary& summary) {
   windows_ = {};
   if (unknown_count_ > 0) {
-    summary.warnings.push_back(fmt::format(
-        "{}: {} of {} stamps keep their served intervals: {}", summary.name, unknown_count_,
-        stamp_count_,
-        error_ ? error_->message
-               : fmt::format("the history in {} has no such answers: it was copied too early or is "
-                             "another host's, or the stamps are converted system times",
-                             history_.get_state_directory().string())));
+    summary.warnings.push_back(
+        fmt::format("{}: {} of {} stamps keep their served intervals: {}", summary.name,
+                    unknown_count_, stamp_count_,
+                    error_ ? error_->message
+                           : fmt::format("the history in {} has no such answers: it is damaged, "
+                                         "was copied too early or is "
+                                         "another host's, or the stamps are converted system times",
+                                         history_.get_state_directory().string())));
   }
 }
 
