@@ -11,4 +11,5 @@ if [[ ! -v CURLEW_BUILD_DIRECTORY ]]; then
   cmake --build "$scripts_directory/../build" --target nic_mock >&2
 fi
 export PYTHONPATH=$scripts_directory:$scripts_directory/../tests/system
+PYTHONPATH+=:$scripts_directory/../python
 exec /usr/bin/python3 -B -P -m check_promises "${@:-full}"

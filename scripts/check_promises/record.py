@@ -2,6 +2,7 @@
 
 import bisect
 import json
+import math
 import os
 import threading
 import time
@@ -43,6 +44,41 @@ class Answer(NamedTuple):
         return self.latest_ns - self.earliest_ns
 
 
+class Claim(NamedTuple):
+    """Some true time from `before_ns` to `after_ns` is within the limits. None is no limit."""
+
+    rule: str
+    before_ns: int
+    after_ns: int
+    earliest_ns: int | None
+    latest_ns: int | None
+
+    def get_miss_ns(self, min_true_ns: int, max_true_ns: int) -> float:
+        """Returns a positive value if the claim is false."""
+        return max(self.get_misses_ns(min_true_ns, max_true_ns))
+
+    def get_misses_ns(self, min_true_ns: int, max_true_ns: int) -> tuple[float, float]:
+        return (
+            -math.inf if self.earliest_ns is None else self.earliest_ns - max_true_ns,
+            -math.inf if self.latest_ns is None else min_true_ns - self.latest_ns,
+        )
+
+
+def write_claims(path: Path, claims: list[Claim]) -> None:
+    """Appends, for each rule, the count and the claims that are extreme by each limit."""
+    with path.open("a") as file:
+        for rule in sorted({claim.rule for claim in claims}):
+            misses = {
+                claim: claim.get_misses_ns(claim.before_ns, claim.after_ns)
+                for claim in claims
+                if claim.rule == rule
+            }
+            by_earliest = max(misses, key=lambda claim: misses[claim][0])
+            by_latest = max(misses, key=lambda claim: misses[claim][1])
+            print(json.dumps([len(misses), by_earliest]), file=file)
+            print(json.dumps([0, by_latest]), file=file)
+
+
 class Window(NamedTuple):
     """Half a second of one probe's reads. probe/main.cpp selects the extreme answers."""
 
@@ -73,8 +109,8 @@ class Recorder:
     def add_fault(self, subject: str, fault: str) -> None:
         self.add_event("fault", subject, fault=fault)
 
-    def make_reads_path(self, host: str) -> Path:
-        return self.directory / f"{host}.{time.time_ns()}.reads"
+    def make_host_path(self, host: str, extension: str) -> Path:
+        return self.directory / f"{host}.{time.time_ns()}.{extension}"
 
 
 class Record:
@@ -83,6 +119,7 @@ class Record:
     def __init__(self, directories: list[Path]) -> None:
         self.events: list[Event] = []
         self.windows: dict[str, list[Window]] = defaultdict(list)
+        self.claims: dict[str, list[tuple[int, Claim]]] = defaultdict(list)
         for directory in directories:
             if not directory.is_dir():
                 raise ValueError(f"{directory}: not a directory")
@@ -90,6 +127,8 @@ class Record:
                 self.events += _parse_lines(path, _parse_event)
             for path in sorted(directory.rglob("*.reads")):
                 self.windows[path.name.rsplit(".", 2)[0]] += _parse_lines(path, _parse_window)
+            for path in sorted(directory.rglob("*.claims")):
+                self.claims[path.name.rsplit(".", 2)[0]] += _parse_lines(path, _parse_claim)
         self.events.sort(key=lambda event: int(event["time_ns"]))
 
     def find_events(self, *kinds: str, subject: str | None = None) -> list[Event]:
@@ -108,14 +147,27 @@ class Record:
 
     def find_windows_in_fault_model(self, host: str) -> list[Window]:
         """Omits the windows that overlap a period with a deliberately false configuration."""
-        events = self.find_events("fault_model", subject=host)
-        times_ns = [event["time_ns"] for event in events]
-        is_met = [True, *(event["is_met"] for event in events)]
+        is_in_model = self._make_fault_model_test(host)
         return [
             window
             for window in self.windows[host]
-            if all(is_met[bisect.bisect(times_ns, answer.before_ns)] for answer in window.extremes)
+            if all(is_in_model(answer.before_ns) for answer in window.extremes)
         ]
+
+    def find_claims_in_fault_model(self, host: str) -> list[tuple[int, Claim]]:
+        """Returns each claim with the number of claims that it stands for."""
+        is_in_model = self._make_fault_model_test(host)
+        return [
+            (count, claim)
+            for count, claim in self.claims[host]
+            if is_in_model(claim.before_ns) and is_in_model(claim.after_ns)
+        ]
+
+    def _make_fault_model_test(self, host: str) -> Callable[[int], bool]:
+        events = self.find_events("fault_model", subject=host)
+        times_ns = [event["time_ns"] for event in events]
+        is_met: list[bool] = [True, *(event["is_met"] for event in events)]
+        return lambda time_ns: is_met[bisect.bisect(times_ns, time_ns)]
 
 
 def sort_answers(windows: list[Window]) -> list[Answer]:
@@ -132,6 +184,11 @@ def _parse_event(value: Any) -> Event:
 def _parse_window(value: Any) -> Window:
     read_count, answer_count, leaked_number_count, *extremes = value
     return Window(read_count, answer_count, leaked_number_count, [Answer(*row) for row in extremes])
+
+
+def _parse_claim(value: Any) -> tuple[int, Claim]:
+    count, fields = value
+    return count, Claim(*fields)
 
 
 def _parse_lines(path: Path, parse_value: Callable[[Any], Value]) -> Iterator[Value]:

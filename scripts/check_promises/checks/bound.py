@@ -3,6 +3,7 @@
 import bisect
 import itertools
 
+from check_promises.checks.claims import check_claims
 from check_promises.checks.ground_truth import GroundTruth
 from check_promises.checks.verdict import Verdict
 from check_promises.record import Record, sort_answers
@@ -35,6 +36,12 @@ def check_bound(record: Record, truth: GroundTruth) -> Verdict:
         "NTS server restart and pause",
         "disturbed NIC clocks",
     )
+    verdict.require_faults(
+        record,
+        *(f"relay {fault}" for fault in ("kill", "pause", "cut-off", "lie")),
+        *(f"PTP server {fault}" for fault in ("kill", "pause", "cut-off", "unlock", "lie")),
+    )
+    check_claims(record, truth, verdict)
     paths = record.find_events("interleaved_path")
     verdict.require_count(len(paths), "scripted paths with interleaved replies to changing ports")
     if any(event["role"] == "clock-hosts" for event in record.find_events("role_start")):

@@ -6,7 +6,7 @@ The role `clock-hosts` uses its raw clock instead; see true_time.py.
 import bisect
 from collections import defaultdict
 
-from check_promises.record import Answer, Event, Record
+from check_promises.record import Answer, Claim, Event, Record
 
 # Assumed limit on how far the rate between two machines' clocks strays from its mean in a run.
 _MAX_RATE_DEVIATION = 5e-6
@@ -57,7 +57,7 @@ class GroundTruth:
         }
         self.unknown_hosts = sorted(record.get_hosts().keys() - self.hosts.keys())
 
-    def get_limits(self, host: str, answer: Answer) -> tuple[int, int]:
+    def get_limits(self, host: str, answer: Answer | Claim) -> tuple[int, int]:
         """Returns an interval that holds the true time at which `answer` was read."""
         min_ns = max_ns = 0
         if self.hosts[host]["is_remote"]:

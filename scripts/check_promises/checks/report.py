@@ -47,20 +47,20 @@ def report_promises(record: Record) -> bool:
     return _print_conclusion(record, all(verdict.get_outcome() == "held" for verdict in verdicts))
 
 
-def report_plants(record: Record, expected_rules: dict[str, str]) -> bool:
-    """Returns whether each plant broke its rule, and nothing else broke any."""
-    missed_rules = dict(expected_rules)
+def report_plants(record: Record, expected_rules: dict[str, list[str]]) -> bool:
+    """Returns whether each plant broke its rules, and nothing else broke any."""
+    missed_rules = [(plant, rule) for plant, rules in expected_rules.items() for rule in rules]
     has_false_alarm = False
     for number, verdict in enumerate(check_record(record), start=1):
         for rule, subject, detail in verdict.violations:
             plant = subject.rpartition(".")[2]
-            if missed_rules.get(plant) == rule:
-                del missed_rules[plant]
+            if (plant, rule) in missed_rules:
+                missed_rules.remove((plant, rule))
                 print(f"Promise {number}, {verdict.promise}: caught {plant}\n  {rule}: {detail}")
             elif plant not in expected_rules:
                 has_false_alarm = True
                 print(f"Not planted: {rule} on {subject}: {detail}")
-    for plant, rule in missed_rules.items():
+    for plant, rule in missed_rules:
         print(f"Missed: {plant} did not break the rule {rule}")
     return _print_conclusion(record, not missed_rules and not has_false_alarm)
 

@@ -59,6 +59,9 @@ def _check_rows(
     for row in read_back["rows"]:
         key = tuple(row["key"])
         stored[key].append((row["checksum"], row["computed_checksum"]))
+        if key in checksums and row["store_count"] < read_back["min_store_count"]:
+            detail = f"the acknowledged batch {key} is on {row['store_count']} of the stores"
+            verdict.add_violation("majority_batch", store, detail)
         if key[0] in successful_runs and key not in checksums:
             verdict.add_violation("complete_run", store, f"exit code 0 without acknowledging {key}")
     for key, checksum in checksums.items():

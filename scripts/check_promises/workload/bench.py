@@ -81,8 +81,11 @@ class BenchClient:
     def repair_stores(self) -> None:
         programs.read_output([BENCH, "results", "repair", *_format_options(self.locations)])
 
-    def read_back(self, *locations: str) -> None:
-        """Records the rows at `locations`, by default the client's, and each run's verdict."""
+    def read_back(self, *locations: str, is_repaired: bool = False) -> None:
+        """Records the rows at `locations`, by default the client's, and each run's verdict.
+
+        With `is_repaired`, no store has lost data since the last repair.
+        """
         locations = locations or self.locations
         options = _format_options(locations)
         rows = read_rows(locations)
@@ -93,7 +96,13 @@ class BenchClient:
             for run_id in {row["key"][0] for row in rows} - verdicts.keys():
                 command = [BENCH, "results", "show", run_id, "--json", *options]
                 verdicts[run_id] = json.loads(programs.read_output(command, check=False))["verdict"]
-        self.session.recorder.add_event("read_back", self.name, rows=rows, verdicts=verdicts)
+        self.session.recorder.add_event(
+            "read_back",
+            self.name,
+            rows=rows,
+            verdicts=verdicts,
+            min_store_count=len(locations) // 2 + 1 if is_repaired else 1,
+        )
 
     def _read_log(self, process: programs.Process, fault: Fault | None) -> None:
         assert process.stderr

@@ -2,7 +2,8 @@
 
 import contextlib
 import signal
-from collections.abc import Callable, Iterator
+import time
+from collections.abc import Callable, Iterator, Sequence
 
 from check_promises.workload import host_steps as steps
 from check_promises.workload.configuration import Configuration, make_server_tables
@@ -99,6 +100,26 @@ def change_detour_while_stopped(host: Host, change_disk: Step) -> None:
     steps.kill_daemon(host, swap_directions)
     host.session.sleep(3)
     conditions.reverse_detour_us = 0
+
+
+def disturb_during_detour(host: Host, daemon_faults: Sequence[Step]) -> None:
+    """With time left, the detour lasts until the proved bound has passed 1 ms."""
+    steps.serve_time(host, _RATE_LEARNING_DURATION_S)
+    conditions = host.network.conditions
+    conditions.forward_detour_us, conditions.reverse_detour_us = host.generator.choice(
+        [(3000, 0), (0, 3000)]
+    )
+    deadline = time.monotonic() + _MAX_DETOUR_DURATION_S
+    while True:
+        host.session.sleep(host.generator.uniform(3, 10))
+        is_compensated = host.run_curlewctl("now")["route_compensated"]
+        host.add_fault(
+            f"long detour, route_floors={host.plan.route_floors}, compensated={is_compensated}"
+        )
+        host.generator.choice(daemon_faults)(host)
+        if time.monotonic() > deadline or not host.session.has_time_left():
+            break
+    conditions.forward_detour_us = conditions.reverse_detour_us = 0
 
 
 def hide_disproof(host: Host, restart_estimator: Step) -> None:
@@ -201,7 +222,7 @@ def _draw_configuration(host: Host) -> Configuration:
     choices: dict[str, object] = {
         "poll_interval": "500ms",
         "tolerated_liars": _LIAR_COUNT,
-        "route_floors": not host.plan.has_route_floors,
+        "route_floors": not host.plan.route_floors,
         "dscp": 46,
         "oscillator.max_baseline_deviation_ppm": 30,
     }

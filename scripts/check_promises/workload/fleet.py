@@ -1,17 +1,25 @@
 """The hosts of one machine, and the faults that each goes through."""
 
 import ipaddress
+import threading
 from collections.abc import Callable, Sequence
 from functools import partial
+from typing import Any
 
-from check_promises.workload import combined_steps, configuration_steps, private_network
+from check_promises.workload import (
+    combined_steps,
+    configuration_steps,
+    private_network,
+    ptp_host,
+    relay_site,
+)
 from check_promises.workload import host_steps as steps
 from check_promises.workload.configuration import Table
 from check_promises.workload.host import Host, HostPlan, Step
 from check_promises.workload.lies import LIES
 from check_promises.workload.reference import record_clock_offsets
 from check_promises.workload.servers import ServerPorts
-from check_promises.workload.session import Session
+from check_promises.workload.session import POLL_INTERVAL_S, Session
 
 _BAD_DISKS = (steps.corrupt_disk, steps.empty_disk, steps.restore_disk)
 _APPLY_STEPS = (configuration_steps.reload_daemon, steps.terminate_daemon)
@@ -40,22 +48,111 @@ _NTS_STEPS = [
 ]
 _NIC_STEP = combined_steps.wait_for_hardware_timestamps
 
+_QUIET: bool | str = "quiet_direction"
+_ROUTE_FLOORS: dict[str, bool | str] = {"proved": False, "carried": True, "quiet": _QUIET}
+_LONG_DETOUR_STEP = partial(
+    configuration_steps.disturb_during_detour, daemon_faults=combined_steps.DAEMON_FAULTS
+)
+_kill_and_empty = partial(steps.kill_daemon, change_disk=steps.empty_disk)
+_kill_and_restore = partial(steps.kill_daemon, change_disk=steps.restore_disk)
+
+
+def _apply_any_fault(host: Host) -> None:
+    """Needs an earlier back_up_disk()."""
+    faults: list[Step] = [*combined_steps.DAEMON_FAULTS, _kill_and_empty, _kill_and_restore]
+    host.generator.choice(faults)(host)
+
+
+def _make_relay_plan(index: int, lie: str, relay_steps: list[Step], **fields: Any) -> HostPlan:
+    fields.setdefault("host_type", relay_site.RelayHost)
+    return HostPlan(f"relay{index}", lie, relay_steps, keeps_serving=True, **fields)
+
+
+def _list_ptp_steps(*faults: str) -> list[Step]:
+    return [
+        partial(ptp_host.disturb_server, fault=fault, disturb_daemon=_apply_any_fault)
+        for fault in faults
+    ]
+
+
+def _make_ptp_plan(name: str, faults: Sequence[str], **fields: Any) -> HostPlan:
+    ptp_steps = [steps.back_up_disk, *_list_ptp_steps(*faults)]
+    return HostPlan(name, private_network.LIE, ptp_steps, host_type=ptp_host.PtpHost, **fields)
+
+
+_RELAY_STEPS: list[Step] = [
+    steps.back_up_disk,
+    *(
+        partial(relay_site.disturb_relay, fault=fault, disturb_daemon=_apply_any_fault)
+        for fault in ("kill", "pause")
+    ),
+    _apply_any_fault,
+]
+_CUT_OFF_STEP = partial(relay_site.cut_off_relay, disturb_daemon=_apply_any_fault)
+_REBOOT_STEPS = [
+    partial(steps.reboot_host, change_disk=disk) for disk in (steps.restore_disk, steps.empty_disk)
+]
+# Only the first two relays lie. The faults of all run at the same time.
+_RELAY_SITE_PLANS = (
+    _make_relay_plan(0, "edge", [relay_site.tell_lie, *_RELAY_STEPS]),
+    _make_relay_plan(1, "sine", [relay_site.tell_lie, *_RELAY_STEPS]),
+    _make_relay_plan(2, "short-path", [*_RELAY_STEPS, *_REBOOT_STEPS], rate_ppm=65),
+    _make_relay_plan(3, "drift", [*_RELAY_STEPS, steps.pause_daemon, _kill_and_empty]),
+    _make_relay_plan(
+        4,
+        private_network.LIE,
+        [*_RELAY_STEPS, _CUT_OFF_STEP, *_list_ptp_steps("unlock")],
+        host_type=relay_site.PtpRelayHost,
+    ),
+    _make_relay_plan(5, private_network.LIE, [_LONG_DETOUR_STEP], route_floors=True),
+    HostPlan(
+        "behind-relays-ptp",
+        relay_site.LIE,
+        [steps.back_up_disk, *_list_ptp_steps("unlock", "kill", "pause")],
+        host_type=relay_site.DownstreamPtpHost,
+    ),
+    *(
+        HostPlan(
+            f"behind-relays-{name}",
+            relay_site.LIE,
+            [partial(steps.serve_time, duration_s=10), steps.back_up_disk, *[_apply_any_fault] * 4],
+            route_floors=route_floors,
+            host_type=relay_site.DownstreamHost,
+        )
+        for name, route_floors in _ROUTE_FLOORS.items()
+    ),
+)
+
 # These need no server that reads the system clock.
 CLOCK_HOST_PLANS = (
-    HostPlan("routes", private_network.LIE, _ROUTE_STEPS, has_route_floors=True),
+    HostPlan("routes", private_network.LIE, _ROUTE_STEPS, route_floors=True),
     HostPlan("groups", private_network.LIE, _GROUP_STEPS),
     HostPlan(
         "queues",
         private_network.LIE,
         [configuration_steps.reconfigure_during_detour],
-        has_route_floors=True,
+        route_floors=True,
     ),
     HostPlan("pauses", private_network.LIE, [steps.pause_daemon, *combined_steps.DAEMON_FAULTS]),
 )
 HOST_PLANS = (
     *CLOCK_HOST_PLANS,
+    *_RELAY_SITE_PLANS,
+    _make_ptp_plan("ptp-outages", ["kill", "pause"]),
+    _make_ptp_plan("ptp-unlocks", ["unlock", "cut-off"], route_floors=True),
+    _make_ptp_plan("ptp-lies", ["lie"] * 3, liar_count=1, route_floors=_QUIET),
+    HostPlan("routes-quiet", private_network.LIE, _ROUTE_STEPS, route_floors=_QUIET),
+    *(
+        HostPlan(
+            f"long-detour-{name}", private_network.LIE, [_LONG_DETOUR_STEP], route_floors=value
+        )
+        for name, value in _ROUTE_FLOORS.items()
+    ),
     HostPlan("nts", "drift", _NTS_STEPS, has_nts=True),
     HostPlan("nic", "edge", [_NIC_STEP, *combined_steps.DAEMON_FAULTS], has_nic_mock=True),
+    HostPlan(
+        "nic-untrusted", "edge", combined_steps.DAEMON_FAULTS, has_nic_mock=True, trusts_nic=False
+    ),
     HostPlan("nic-nts", "sine", [_NIC_STEP, *_NTS_STEPS], has_nts=True, has_nic_mock=True),
     HostPlan("nic-groups", private_network.LIE, [_NIC_STEP, *_GROUP_STEPS], has_nic_mock=True),
     *(HostPlan(f"liars-{lie}", lie) for lie in LIES),
@@ -133,9 +230,13 @@ HOST_PLANS = (
             name,
             private_network.LIE,
             [partial(configuration_steps.change_detour_while_stopped, change_disk=disk)],
-            has_route_floors=True,
+            route_floors=_ROUTE_FLOORS[kind],
         )
-        for name, disk in (("detour", steps.keep_disk), ("detour-old-disk", steps.restore_disk))
+        for name, disk, kind in (
+            ("detour", steps.keep_disk, "carried"),
+            ("detour-old-disk", steps.restore_disk, "carried"),
+            ("detour-old-disk-quiet", steps.restore_disk, "quiet"),
+        )
     ),
     HostPlan(
         "corrections",
@@ -178,12 +279,28 @@ def start_hosts(session: Session, ports: ServerPorts, plans: Sequence[HostPlan])
         task = partial(record_clock_offsets, session, ports)
         session.start_task("reference client", task, is_service=True)
     for plan in plans:
-        task = partial(_run_host, session, ports, plan, is_remote)
-        session.start_task(plan.name, task, is_service=not plan.steps)
+        if is_remote and plan.lie == relay_site.LIE:
+            continue  # Its relays would follow the clocks of two machines.
+        steps_end = threading.Event()
+        task = partial(_run_host, session, ports, plan, is_remote, steps_end)
+        session.start_task(plan.name, task, is_service=not plan.steps or plan.keeps_serving)
+        if plan.keeps_serving:
+            session.start_task(plan.name, partial(_wait_for_steps, session, steps_end))
 
 
-def _run_host(session: Session, ports: ServerPorts, plan: HostPlan, is_remote: bool) -> None:
-    host = Host(session, plan, ports)
+def _wait_for_steps(session: Session, steps_end: threading.Event) -> None:
+    while not steps_end.is_set() and not session.has_error:
+        session.sleep(POLL_INTERVAL_S)
+
+
+def _run_host(
+    session: Session,
+    ports: ServerPorts,
+    plan: HostPlan,
+    is_remote: bool,
+    steps_end: threading.Event,
+) -> None:
+    host = (plan.host_type or Host)(session, plan, ports)
     session.recorder.add_event(
         "host",
         host.name,
@@ -206,6 +323,10 @@ def _run_host(session: Session, ports: ServerPorts, plan: HostPlan, is_remote: b
         while session.has_time_left():
             host.generator.choice(plan.steps)(host)
             steps.serve_time(host, host.generator.uniform(1, 5))
+        steps_end.set()
+        if plan.keeps_serving:
+            session.sleep(None)
     finally:
-        host.power_off()
-        host.resources.close()
+        with host.resources:
+            host.power_off()
+            host.record_stamp_files()

@@ -5,10 +5,12 @@ import grp
 import json
 import os
 import signal
+import sys
 import time
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from functools import cached_property
+from pathlib import Path
 from typing import Any
 
 import programs
@@ -20,6 +22,7 @@ from check_promises.workload.relays import Link, start_udp_relay
 from check_promises.workload.runtime_files import write_counter_table
 from check_promises.workload.servers import SERVER_COUNT, ServerPorts
 from check_promises.workload.session import Session
+from check_promises.workload.stamp_files import record_merged_events
 
 Status = dict[str, Any]
 Step = Callable[["Host"], None]
@@ -39,11 +42,14 @@ class HostPlan:
     steps: Sequence[Step] = ()  # Without steps, the daemon runs undisturbed.
     liar_count: int = 2
     rate_ppm: int | None = None  # Selects a table counter, which can reboot, over the real one.
-    has_relay: bool = False
-    has_route_floors: bool = False  # Applies to each file that does not set route_floors.
+    has_relay: bool = False  # Its packets pass the check's own UDP relays.
+    route_floors: bool | str = False  # Applies to each file that does not set route_floors.
     has_nts: bool = False  # The honest servers are then the host's own.
     has_nic_mock: bool = False  # Needs the real counter.
+    trusts_nic: bool = True
     reads_per_second: int = 20_000  # For each probe.
+    host_type: "type[Host] | None" = None  # A subclass of Host.
+    keeps_serving: bool = False  # After its steps, until the session stops.
 
     @property
     def has_private_network(self) -> bool:
@@ -64,6 +70,7 @@ class Host:
         self.runtime_directory = self.directory
         self._daemon: programs.Process | None = None
         self._probes: list[programs.Process] = []
+        self._stamp_paths: list[Path] = []
         self._recorded_status: Status = {}
         self.directory.mkdir(exist_ok=True)
         self.resources = contextlib.ExitStack()
@@ -83,7 +90,7 @@ class Host:
     def write_configuration(self, configuration: Configuration) -> None:
         """Replaces the file atomically, because an earlier reload may still be reading it."""
         new_path = self.directory / "curlewd.toml.new"
-        keys: Table = {"route_floors": True} if self.plan.has_route_floors else {}
+        keys: Table = {"route_floors": self.plan.route_floors} if self.plan.route_floors else {}
         keys |= configuration.top_level_keys
         new_path.write_text(Configuration(configuration.servers, keys).format_toml())
         new_path.replace(self.directory / "curlewd.toml")
@@ -101,6 +108,7 @@ class Host:
         self.runtime_directory.mkdir(mode=0o755)
         if self.plan.rate_ppm is not None:
             write_counter_table(self.runtime_directory, self.plan.rate_ppm, self.generator)
+        self._start_claim_probe()
         for _ in range(2 if self.plan.steps else 1):
             self._start_probe()
         self.start_daemon(has_new_page=True)
@@ -114,6 +122,12 @@ class Host:
         self.stop_daemon()
         while self._probes:
             programs.stop_process(self._probes.pop(), signal.SIGTERM)
+
+    def record_stamp_files(self) -> None:
+        """Needs power_off(). The history is that of the host's current disk."""
+        while self._stamp_paths:
+            path = self._stamp_paths.pop()
+            record_merged_events(self.session.recorder, self.name, path, self.state_directory)
 
     def start_daemon(self, has_new_page: bool = False, sync_fault: Sequence[object] = ()) -> None:
         """`sync_fault` is a command prefix under which no save can become durable."""
@@ -164,8 +178,21 @@ class Host:
     def _start_probe(self) -> None:
         command = [*self._build_command("promise_probe"), self.runtime_directory]
         command += [self.directory / "floor", self.plan.reads_per_second]
-        with self.session.recorder.make_reads_path(self.name).open("x") as output:
+        with self.session.recorder.make_host_path(self.name, "reads").open("x") as output:
             self._probes.append(programs.start_process(command, stdout=output))
+
+    def _start_claim_probe(self) -> None:
+        self._stamp_paths.append(self.directory / f"events-{time.time_ns()}.stamps")
+        command = [*self._build_command(sys.executable), "-B", "-P", "-m"]
+        command += ["check_promises.workload.claim_probe", self.runtime_directory]
+        command += [self.session.recorder.make_host_path(self.name, "claims")]
+        command += [self._stamp_paths[-1], *self._get_polled_relay()]
+        environment = os.environ | {"LD_LIBRARY_PATH": f"{programs.PROGRAM_DIRECTORY.parent}/lib"}
+        self._probes.append(programs.start_process(command, env=environment))
+
+    def _get_polled_relay(self) -> list[object]:
+        """Returns the host and the port of a relay that serves this host's time, if any."""
+        return []
 
     def _enable_nic_mock(self) -> None:
         for device in ("ptp100", "ptp101"):
@@ -202,7 +229,7 @@ class Host:
             keys |= {
                 "hardware_timestamps": ["mock0", "mock1"],
                 "single_link": True,
-                "trust_nic_clock": True,
+                "trust_nic_clock": self.plan.trusts_nic,
                 "poll_interval": "250ms",
             }
         if self.plan.has_private_network:

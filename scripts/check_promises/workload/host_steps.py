@@ -101,6 +101,7 @@ def reboot_host(host: Host, change_disk: Step = keep_disk, downtime_s: float = 0
     """On the real counter, which cannot be reset, this loses only the page and the readers."""
     host.add_fault("page loss" if host.plan.rate_ppm is None else "host reboot")
     host.power_off()
+    host.record_stamp_files()
     change_disk(host)
     host.session.sleep(downtime_s)
     host.power_on()

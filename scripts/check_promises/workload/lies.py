@@ -65,6 +65,7 @@ def _violate_protocol(request: Request) -> Packet:
 LIES: dict[str, Callable[[Request], Packet | None]] = {
     "silent": lambda request: None,
     "offset": lambda request: request.make_reply(5000),
+    "negative-offset": lambda request: request.make_reply(-5000),
     "step": lambda request: request.make_reply(200_000 * (request.elapsed_s // 15 % 2)),
     "edge": lambda request: request.make_reply(HONEST_ERROR_US, hidden_delay_us=5),
     "drift": lambda request: request.make_reply(3 * (request.elapsed_s % 100)),

@@ -1,6 +1,5 @@
 """The forms of the check that run every role on loopback."""
 
-import random
 import signal
 import sys
 
@@ -8,7 +7,7 @@ import programs
 
 from check_promises.workload import fleet, plants, sqlite_store
 from check_promises.workload.postgres_store import STORE_NAME, LocalCluster
-from check_promises.workload.servers import ServerPorts
+from check_promises.workload.servers import ServerPorts, draw_loopback_address
 from check_promises.workload.session import Session
 
 _BASE_PORT = 9200
@@ -16,9 +15,7 @@ _BASE_PORT = 9200
 
 def start_form(session: Session, form: str) -> None:
     """Starts the tasks of `form`: "short", "full" or "planted"."""
-    # A random loopback address keeps concurrent runs apart, also while a killed server's port
-    # is unbound.
-    address = "127." + ".".join(str(random.randint(1, 254)) for _ in range(3))
+    address = draw_loopback_address()
     ports = ServerPorts(address, _BASE_PORT)
     session.start_task("servers", lambda: _run_servers_process(session, ports), is_service=True)
     if form == "planted":

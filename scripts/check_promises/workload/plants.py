@@ -3,23 +3,47 @@
 from functools import partial
 
 from check_promises.workload import host_steps as steps
-from check_promises.workload import sqlite_store
+from check_promises.workload import private_network, sqlite_store
+from check_promises.workload.bench import BenchClient
 from check_promises.workload.host import Host, HostPlan
+from check_promises.workload.ptp_host import PtpHost, wait_for_ptp_source
+from check_promises.workload.ptp_server import Mode
+from check_promises.workload.relay_site import RelayHost
 from check_promises.workload.runtime_files import shift_page
 from check_promises.workload.session import Session
 from check_promises.workload.sync_faults import SKIP_SYNC
 
-# For each planted host or store, the rule that must report it.
+# For each planted host or store, the rules that must report it.
 EXPECTED_RULES = {
-    "all-servers-wrong": "coverage",
-    "four-liars": "honest_bound",
-    "page-set-back": "order",
-    "save-deleted": "durable_save",
-    "rate-deleted": "saved_rate",
-    "save-not-synced": "synced_save",
-    "store-rolled-back": "durable_batch",
-    "commit-not-synced": "synced_batch",
+    "all-servers-wrong": ["coverage"],
+    "servers-ahead": ["commit_wait", "has_passed", "wide_interval"],
+    "servers-behind": [
+        "commit_timestamp",
+        "has_not_arrived",
+        "recorded_interval",
+        "refined_interval",
+    ],
+    "wrong-relay0": ["relay_reply"],
+    "ptp-third-liar": ["coverage"],
+    "four-liars": ["honest_bound"],
+    "page-set-back": ["order"],
+    "save-deleted": ["durable_save"],
+    "rate-deleted": ["saved_rate"],
+    "save-not-synced": ["synced_save"],
+    "store-rolled-back": ["durable_batch"],
+    "stores-rolled-back": ["majority_batch"],
+    "commit-not-synced": ["synced_batch"],
 }
+
+
+def _add_ptp_lie(host: Host) -> None:
+    assert isinstance(host, PtpHost)
+    host.stop_daemon()
+    steps.delete_state(host)
+    host.set_mode(Mode(error_us=private_network.LIAR_ERROR_US))
+    host.start_daemon()
+    wait_for_ptp_source(host)
+    steps.serve_time(host, 10)
 
 
 def _set_page_back(host: Host) -> None:
@@ -35,6 +59,15 @@ _lose_state = partial(steps.reboot_host, change_disk=steps.delete_state)
 HOST_PLANS = (
     HostPlan("control", "silent"),
     HostPlan("all-servers-wrong", "offset", liar_count=6),
+    HostPlan("servers-ahead", "offset", [steps.exhaust_holdover], liar_count=6),
+    HostPlan(
+        "servers-behind",
+        "negative-offset",
+        [steps.wait_for_saved_rate, steps.terminate_daemon],
+        liar_count=6,
+    ),
+    HostPlan("wrong-relay0", "offset", liar_count=6, host_type=RelayHost),
+    HostPlan("ptp-third-liar", private_network.LIE, [_add_ptp_lie], host_type=PtpHost),
     HostPlan("four-liars", "offset", liar_count=4),
     HostPlan("page-set-back", "silent", [partial(steps.serve_time, duration_s=5), _set_page_back]),
     HostPlan("save-deleted", "silent", [steps.wait_for_save, _lose_state]),
@@ -53,6 +86,16 @@ def plant_store_violations(session: Session) -> None:
     client.run_bench(client.kill_bench)
     sqlite_store.copy_store(old_copy, client.locations[0])
     client.read_back()
+
+    paths = [str(session.directory / f"majority{index}.db") for index in range(3)]
+    client = BenchClient(session, f"{session.recorder.name}.stores-rolled-back", *paths)
+    client.run_bench()
+    for path in paths[1:]:
+        sqlite_store.copy_store(path, f"{path}.old")
+    client.run_bench()
+    for path in paths[1:]:
+        sqlite_store.copy_store(f"{path}.old", path)
+    client.read_back(is_repaired=True)
 
     client = sqlite_store.create_client(session, "commit-not-synced")
     sqlite_store.fail_syncs(client, SKIP_SYNC)

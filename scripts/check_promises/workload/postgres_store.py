@@ -48,7 +48,7 @@ class LocalCluster:
             self._is_loaded = False
             load.join()
             # No outbox is delivered, because that would hide a lost batch.
-            client.read_back(*self._cluster.urls)
+            client.read_back(*self._cluster.urls, is_repaired=True)
         finally:
             self._is_loaded = False
             self._cluster.kill_nodes()

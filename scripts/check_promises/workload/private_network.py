@@ -18,7 +18,7 @@ from check_promises.workload.session import Session
 LIE = "inside-bound"
 HONEST_DELAY_US = 500
 _LIAR_DELAY_US = 20
-_LIAR_ERROR_US = 400
+LIAR_ERROR_US = 400
 
 
 class Server(NamedTuple):
@@ -39,6 +39,7 @@ class Conditions(ctypes.Structure):
         ("route_spread_us", ctypes.c_int),  # Of the links that source ports are hashed over.
         ("route_seed", ctypes.c_int),  # Of that hash.
         ("liar_root_dispersion", ctypes.c_int),  # In NTP's unit of 15.26 us.
+        ("is_cut", ctypes.c_bool),
     )
 
 
@@ -48,7 +49,7 @@ class PrivateNetwork:
         memory = self._files.enter_context(tempfile.TemporaryFile())  # noqa: SIM115
         memory.truncate(ctypes.sizeof(Conditions))
         self.conditions = Conditions.from_buffer(mmap.mmap(memory.fileno(), 0))
-        self.liars = [self._add_server(_LIAR_DELAY_US, _LIAR_ERROR_US) for _ in range(SERVER_COUNT)]
+        self.liars = [self._add_server(_LIAR_DELAY_US, LIAR_ERROR_US) for _ in range(SERVER_COUNT)]
         self.honest_servers = [
             self._add_server(HONEST_DELAY_US + 10 * index, 0) for index in range(2 * SERVER_COUNT)
         ]

@@ -43,7 +43,7 @@ class Responder:
     def answer_request(self, listener: socket.socket, server: Server) -> None:
         """The timestamps show the drawn delays. Any further wait counts as residence time."""
         datagram, receive_ns, client = receive_datagram(listener)
-        if not (packet := decode_packet(datagram)):
+        if self._conditions.is_cut or not (packet := decode_packet(datagram)):
             return
         if is_raw_clock_selected():
             receive_ns = read_true_ns()

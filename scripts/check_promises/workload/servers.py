@@ -1,6 +1,7 @@
 """The time servers of one machine: a reference, honest servers under faults, and liars."""
 
 import contextlib
+import random
 import selectors
 import subprocess
 from typing import NamedTuple
@@ -17,6 +18,11 @@ HONEST_COUNT = 4
 _FIRST_FAULT_DELAY_S = 22
 
 Address = tuple[str, int]
+
+
+def draw_loopback_address() -> str:
+    """Keeps concurrent runs apart, also while a killed server's port is unbound."""
+    return "127." + ".".join(str(random.randint(1, 254)) for _ in range(3))
 
 
 class ServerPorts(NamedTuple):

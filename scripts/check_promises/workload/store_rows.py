@@ -3,6 +3,7 @@
 import contextlib
 import sqlite3
 import zlib
+from collections import Counter
 from collections.abc import Sequence
 from typing import Any
 
@@ -20,9 +21,16 @@ def query_primary(url: str, query: str) -> list[list[str]]:
 
 
 def read_rows(locations: Sequence[str]) -> list[dict[str, Any]]:
-    """Returns each batch's key, its stored checksum, and the checksum of its contents."""
-    union = {tuple(map(str, row)) for location in locations for row in _query_rows(location)}
-    return [_describe_row(*row) for row in sorted(union)]
+    """Returns each batch's key, both checksums, and the number of stores that have it."""
+    union: Counter[tuple[str, ...]] = Counter()
+    store_counts: Counter[tuple[str, ...]] = Counter()
+    for location in locations:
+        rows = Counter(tuple(map(str, row)) for row in _query_rows(location))
+        union |= rows  # Keeps a duplicate within one store.
+        store_counts.update(rows.keys())
+    return [
+        _describe_row(*row) | {"store_count": store_counts[row]} for row in sorted(union.elements())
+    ]
 
 
 def _query_rows(location: str) -> list[Any]:
