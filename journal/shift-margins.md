@@ -25,7 +25,7 @@ and the margin is the range of the offsets at which it may have been honest. So 
 A lie that one queued exchange shows only in part is pushed further by the next ones. That replaces provisional, unconfirmed and corrected shifts, three kinds of retraction, and the floor's two periods.
 The round trip excludes the root distance, so a relay's moving interval is never a shift. The shift rules went from 580 lines to 440, marks included.
 
-A known liar counts without its margin only after every other server has replied. Until then, two long lies that have just ended may still be in the vote.
+A known liar counts without its margin only once every other limit in the vote is newer than its lie. Until then, two long lies that have just ended may still be in the vote.
 
 ## What each step gains
 
@@ -58,7 +58,7 @@ The third row's gain was partly an error: it measured the 200 ms lie 3 ms short 
 
 ## Cost
 
-Two of four servers lie at a time, in random turns. The figure is the number of 200 runs with any wrong bound before a contradiction. Such lies are outside the fault model.
+Two of four servers lie at a time, in random turns. The figure is the number of 200 runs with any wrong bound before a contradiction. Such lies are inside the fault model only if each starts with a visible shift. [Later corrections](#corrections-from-a-second-adversary) changed the last two rows.
 
 | Paths | Lies | Old rules | Now |
 | --- | --- | --- | --- |
@@ -68,7 +68,27 @@ Two of four servers lie at a time, in random turns. The figure is the number of 
 | Declared, queues of 30 us | 50 to 150 us | 68, by up to 55 us | 89, by up to 55 us |
 
 Real swaps on a long route now get margins that the old floor missed: 2 of 1,000 traces of `--excess-lie` lose 100 to 230 more answers.
-A jump within twice the advertised root distance is no shift, because an honest server may make it. A freeze is also missed inside a one-way detour that is longer than the freeze and shorter than the round trip.
+A relay's jump within twice its advertised root distance is no shift, because an honest relay makes it. A freeze is also missed inside a one-way detour that is longer than the freeze and shorter than the round trip.
+
+## Corrections from a second adversary
+
+A second generator ran 5,184 traces against the old rules and the new ones: 12 kinds of turns (steps, large and small lies mixed, ends that a queue, a detour, a ramp or silence hides, a changing root distance, restarts and reloads),
+9 networks, and polls of 1, 4 and 16 s. Many of its lies are too small to be visible, so the old rules were wrong in 203. Each row adds to the one before.
+
+| Step | Traces with a wrong bound | Of those, right under the old rules |
+| --- | --- | --- |
+| As first built | 1,082 | 905, by up to 360 us |
+| A known liar needs newer *limits* of the other servers, not only replies, because a detour keeps an ended lie in the vote. Only a relay may jump by twice its root distance. | 293 | 142 |
+| A margin adds the jitter and the opposite limit's drift, which hide a part of each shift | 214 | 67 |
+| Half the jitter adds to the 20 us, not all of it. Any server may jump by 31 us, as two steps of NTP's root distance. | 177 | 47 |
+
+Small lies behind declared queues of 10 and 30 us are then wrong in 7 and 58 of 200 runs, against 15 and 68 under the old rules. The corrections cost 0.9 and 0.3 points of 50 us bounds (52.8 and 55.3% to 51.9 and 55.0%), and no answer on the recording.
+A margin that rises eight times as fast as the width falls, without the 31 us, gave 147 wrong traces, but put a margin on a draining queue, and widened the bound beside liars.
+
+Six of the 47 were traced. Each has a small lie that is invisible, or only just visible. Four also have a large liar, whose old margin probably hid that. Of the 47, 42 poll every 16 s.
+A liar that marks its replies as a relay's can still hide a jump of twice its root distance.
+
+With f + 1 servers that agree with the bound but not with each other, no move of the window has a bound. Each update tried it again, and one swarm scenario took minutes. A failed move now waits for 22 s.
 
 ## Bugs that it closes
 
