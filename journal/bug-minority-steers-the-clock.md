@@ -1,6 +1,7 @@
 # Two liars steered the time, the rate and the baseline while no quorum was reachable
 
 **Still open** in 0.6.0. The lie is inside the oscillator's envelope, so ignoring it means holdover in every partition that leaves only the near servers.
+That part is a limit. The slow recovery is not: four honest servers answer again, and 15 s later the error is still over 100 us.
 
 The model tester of the core cut off four servers and let the other two drift by 0.09 ppm/s. The holdover error was 237 us, and the daemon saved
 a rate that was 7.9 ppm wrong and a baseline that was 1.6 ppm wrong. The bound held.

@@ -14,4 +14,4 @@
   In 500 swarm scenarios (seed 550917), the share within 50 us fell by 0.1 points with either value of `route_floors`, and availability did not fall.
 - **Carried answers.** None missed true time, before or after the fix, in 4,000 scripted runs of this attack with a detour, queues and oscillator ramps. The answered share rose from 57% to 95%; it is 90% with the liars silent.
 - **Tests.** `AdvertisedErrorTest`, `SharedVoteWeightTest` and `LieInsideTheBoundKeepsTheAccuracy`.
-  The expected failure `TwoPreciseServersOutweighThreeImpreciseOnes` shows the cost once one of three precise servers is silent: 300 us.
+  The cost is a stated limit. `ThreeImpreciseServersOutvoteTwoPreciseOnesUntilAThirdAnswers` asserts it (300 us) and the recovery.

@@ -140,4 +140,13 @@ errors of the paths alone. Ten changes of the likelihood's weights left the 90th
 **Not kept:** subtracting the error that f + 1 servers advertise from every server's error in the likelihood. It lowers the third and fourth rows to 3, 4 and 3, 6, and raises the fifth to 43, 103.
 The scripted servers of the fourth row are exact, so it needs a test with servers that really wander.
 
+**Open costs,** on 20 seeds of 6 hosts with a step of 15 degrees. None of nine single changes of a constant removed both.
+
+| Case | 0.5.0 | Now |
+| --- | --- | --- |
+| The network of `storm-realistic` at 4 s polls, with two near liars: within 50 us; p99 | 99.6%; 37 us | 98.9%; 50 us |
+| The recording `detour-with-reverse-tcp.csv`: within 50 us; p99 of the answers | 44.2%; 28 us | 44.2%; 54 us |
+
+`residual_scale = 2.2` gives 99.4% in the first case, and `max_spread_ratio = 4.6` gives 43 us in the second but 98.7% in the first. Both were lowered for the worst host, so they stay.
+
 On 100 random scenarios for each value of `route_floors`, none lost or gained 5 points against 0.5.0, and the request rates were equal.

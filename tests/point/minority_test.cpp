@@ -123,15 +123,18 @@ TEST_F(PointEstimatorTest, SymmetricDetourAtTheEndOfAnOutageDoesNotKeepTheDrift)
   EXPECT_LT(run_for(1min), 20);
 }
 
-TEST_F(PointEstimatorTest, TwoPreciseServersOutweighThreeImpreciseOnes) {
+// A stated limit: two precise liars and three exact servers would give the same timestamps.
+TEST_F(PointEstimatorTest, ThreeImpreciseServersOutvoteTwoPreciseOnesUntilAThirdAnswers) {
   paths[2].is_reachable = false;
   for (ScriptedPath& path : std::span(paths).subspan(3)) {
     path.root_distance += 400us;
     path.server_error = 300us;
   }
   run_for(3min);
-  EXPECT_OPEN_BUG(run_for(1min), testing::Lt(50), testing::DoubleNear(300, 15),
-                  "journal/bug-precise-liars-steer-estimate.md");
+  EXPECT_NEAR(run_for(1min), 300, 15);
+  paths[2].is_reachable = true;
+  run_for(30s);
+  EXPECT_LT(run_for(5min), 50);
 }
 
 }  // namespace
