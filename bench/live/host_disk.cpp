@@ -1,7 +1,7 @@
 #include "bench/live/host_disk.h"
 
 #include "bench/process/scratch_directory.h"
-#include "platform/mapped_file.h"
+#include "platform/posix_file_system.h"
 
 namespace curlew {
 
@@ -9,8 +9,10 @@ sim::DiskImage read_disk_image(const std::filesystem::path& directory) {
   sim::DiskImage image;
   std::error_code ignored_error;
   for (const auto& entry : std::filesystem::directory_iterator(directory, ignored_error)) {
-    if (const Result<MappedFile> file = MappedFile::map_for_reading(entry.path())) {
-      image[entry.path().filename()].assign(file->get_bytes().begin(), file->get_bytes().end());
+    const std::string name = entry.path().filename();
+    if (const auto contents = PosixFileSystem(directory).read_file(name, SIZE_MAX);
+        contents && *contents) {
+      image[name] = **contents;
     }
   }
   return image;

@@ -12,17 +12,12 @@
 
 namespace curlew {
 
-/// Owns a shared memory mapping of a whole file. It holds no file descriptor.
+/// Owns a shared, writable memory mapping of a whole file. It holds no file descriptor.
 class MappedFile {
  public:
-  enum class Access { kReadOnly, kReadWrite };
-
-  /// Maps the regular file `file` at its current size, which may be 0. `path` is for messages.
-  [[nodiscard]] static Result<MappedFile> map_file(const FileDescriptor& file, Access access,
-                                                   const std::filesystem::path& path);
-  [[nodiscard]] static Result<MappedFile> map_for_reading(const std::filesystem::path& path);
-  /// Extends `file` to at least `size` bytes and maps it for writing. The blocks are allocated
-  /// first, so that a full file system is an error here and not a SIGBUS later.
+  /// Extends the regular file `file` to at least `size` bytes, and maps it. The blocks are
+  /// allocated first, so that a full file system is an error here and not a SIGBUS later. `path` is
+  /// for messages.
   [[nodiscard]] static Result<MappedFile> allocate_and_map(const FileDescriptor& file,
                                                            std::size_t size,
                                                            const std::filesystem::path& path);
@@ -40,7 +35,6 @@ class MappedFile {
                                          const std::filesystem::path& path);
 
   [[nodiscard]] ByteView get_bytes() const { return bytes_; }
-  /// Requires Access::kReadWrite.
   [[nodiscard]] std::span<std::uint8_t> get_writable_bytes() { return bytes_; }
 
  private:

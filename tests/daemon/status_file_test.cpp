@@ -101,8 +101,7 @@ TEST(StatusFileTest, WriteInterruptedAtAnyByteLeavesThePreviousStatus) {
   ASSERT_TRUE(writer.create_file(directory.get_path(), make_status(1)));
   writer.write_status(make_status(2));
   MappedFile mapping =
-      MappedFile::map_file(open_file(path, O_RDWR).value(), MappedFile::Access::kReadWrite, path)
-          .value();
+      MappedFile::allocate_and_map(open_file(path, O_RDWR).value(), file_size(path), path).value();
   const std::span<std::uint8_t> bytes = mapping.get_writable_bytes();
   const Bytes before(bytes.begin(), bytes.end());
   writer.write_status(make_status(3));

@@ -14,7 +14,7 @@
 #include "history/history_reader.h"
 #include "history/history_writer.h"
 #include "history/test_block.h"
-#include "platform/mapped_file.h"
+#include "support/fixture_file.h"
 #include "support/fsync_hook.h"
 #include "support/temporary_directory.h"
 
@@ -85,10 +85,8 @@ TEST_F(HistoryFilesTest, ReadsBlocksOfEveryVersionFromOneFile) {
   Bytes bytes;
   append_history_block(block, bytes);
   for (const char* version : {"v6", "v5", "v4", "v3", "v2", "v1"}) {
-    const auto fixture = MappedFile::map_for_reading(
-        std::filesystem::path(CURLEW_SOURCE_DIRECTORY "/tests/audit/fixtures") / version /
-        "history/0000000001.history");
-    ByteWriter(bytes).write_bytes(fixture.value().get_bytes());
+    ByteWriter(bytes).write_bytes(read_fixture(std::filesystem::path("audit/fixtures") / version /
+                                               "history/0000000001.history"));
     append_history_block(block, bytes);
   }
 

@@ -54,8 +54,7 @@ class TestPage {
  private:
   static MappedFile map_page_file(const std::filesystem::path& path) {
     const FileDescriptor file = open_file(path, O_RDWR | O_CREAT).value();
-    std::filesystem::resize_file(path, kClockPageFileSize);
-    return MappedFile::map_file(file, MappedFile::Access::kReadWrite, path).value();
+    return MappedFile::allocate_and_map(file, kClockPageFileSize, path).value();
   }
 
   CounterSource counter_;
