@@ -85,13 +85,16 @@ Result<double> measure_decoding_ns(const std::string& contents) {
   using namespace stamp_format;
   const DecodedFile file = decode_file(contents);
   PayloadDecoder decoder;
+  OpenBlock block;
   std::vector<RecordedEvent> events(kMaxBlockEventCount);
   auto min_elapsed = steady_clock::duration::max();
   for (int round = 0; round < 20; ++round) {
     const auto start_time = steady_clock::now();
     for (const auto& [offset, header] : file.blocks) {
       const auto payload = std::as_bytes(std::span(contents)).subspan(offset + sizeof header);
-      if (decoder.decode_events(header, payload, events) != DecodeStatus::kOk) {
+      if (decoder.open_block(header, payload, block) != DecodeStatus::kOk ||
+          decoder.decode_next(block, std::span(events).first(header.event_count)) !=
+              DecodeStatus::kOk) {
         return make_failure("the block at offset {} does not decode", offset);
       }
     }

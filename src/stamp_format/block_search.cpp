@@ -43,13 +43,6 @@ std::optional<LocatedBlock> BlockSearch::find_next_block(std::uint64_t offset) c
 }
 
 std::optional<LocatedBlock> BlockSearch::find_last_block() const {
-  if (file_size_ >= sizeof(BlockHeader)) {
-    // A finished or idle file ends with a block without a payload.
-    if (auto block = find_next_block(file_size_ - sizeof(BlockHeader));
-        block && block->get_end_offset() == file_size_) {
-      return block;
-    }
-  }
   return bisect_blocks(
       [this](const LocatedBlock& block) { return block.get_end_offset() <= file_size_; });
 }

@@ -235,13 +235,6 @@ PayloadDecoder::PayloadDecoder()
   }
 }
 
-DecodeStatus PayloadDecoder::decode_events(const BlockHeader& header, Bytes bytes,
-                                           std::span<RecordedEvent> events) {
-  const DecodeStatus status = open_block(header, bytes, whole_block_);
-  return status == DecodeStatus::kOk ? decode_next(whole_block_, events.first(header.event_count))
-                                     : status;
-}
-
 DecodeStatus PayloadDecoder::open_block(const BlockHeader& header, Bytes bytes, OpenBlock& block) {
   block.header_ = {};
   block.read_count_ = 0;

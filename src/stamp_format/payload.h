@@ -49,19 +49,14 @@ class PayloadDecoder {
  public:
   PayloadDecoder();
 
-  /// Decodes the payload at the start of `bytes` into the first `header.event_count` elements of
-  /// `events`, which are unspecified unless the result is kOk. `header` must come from
-  /// decode_block_header(). The events are then within the limits that `header` states.
-  [[nodiscard]] DecodeStatus decode_events(const BlockHeader& header, Bytes bytes,
-                                           std::span<RecordedEvent> events);
-
-  /// The same in steps. decode_next() fills `events`, which is no longer than the unread count.
-  /// Either can find invalid contents, but open_block() finds any damage.
+  /// open_block() checks the payload at the start of `bytes`, and finds any damage. `header` must
+  /// come from decode_block_header(). decode_next() fills `events`, which is no longer than the
+  /// unread count, and is unspecified unless the result is kOk. The events are then within the
+  /// limits that `header` states. Either function can find invalid contents.
   [[nodiscard]] DecodeStatus open_block(const BlockHeader& header, Bytes bytes, OpenBlock& block);
   [[nodiscard]] DecodeStatus decode_next(OpenBlock& block, std::span<RecordedEvent> events);
 
  private:
-  OpenBlock whole_block_;
   std::unique_ptr<ZSTD_DCtx_s, std::size_t (*)(ZSTD_DCtx_s*)> context_;
   std::vector<std::byte> columns_;
   std::vector<std::uint64_t> values_;

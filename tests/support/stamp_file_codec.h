@@ -40,6 +40,7 @@ struct DecodedFile {
 /// Returns the contents of a stamp file up to its first defect.
 [[nodiscard]] inline DecodedFile decode_file(std::string_view text) {
   static thread_local PayloadDecoder decoder;
+  OpenBlock open_block;
   const Bytes bytes = std::as_bytes(std::span(text));
   DecodedFile file;
   const auto check = [&](DecodeStatus status) {
@@ -59,7 +60,8 @@ struct DecodedFile {
       break;
     }
     std::vector<RecordedEvent> events(block.header.event_count);
-    if (!check(decoder.decode_events(block.header, rest.subspan(sizeof(BlockHeader)), events))) {
+    if (!check(decoder.open_block(block.header, rest.subspan(sizeof(BlockHeader)), open_block)) ||
+        !check(decoder.decode_next(open_block, events))) {
       break;
     }
     file.events.insert(file.events.end(), events.begin(), events.end());
