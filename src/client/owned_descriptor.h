@@ -28,8 +28,6 @@ class OwnedDescriptor {
   /// A stale descriptor is not empty.
   [[nodiscard]] bool is_empty() const { return entry_ == nullptr; }
 
-  [[nodiscard]] bool is_stale() const { return !is_empty() && get_number() < 0; }
-
   /// Returns -1, for which a system call gives EBADF, if the descriptor is empty or stale. The
   /// check takes two system calls. Thread-safe.
   [[nodiscard]] int get_number() const;

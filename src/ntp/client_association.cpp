@@ -82,9 +82,7 @@ NtpTimestamp generate_nonzero_nonce(NonceSource& nonce_source, NtpTimestamp excl
 }  // namespace
 
 ClientAssociation::ClientAssociation(const AssociationSettings& settings)
-    : authenticator_(settings.key),
-      use_interleaved_mode_(settings.use_interleaved_mode),
-      use_fine_root_distance_(settings.use_fine_root_distance) {}
+    : authenticator_(settings.key), use_interleaved_mode_(settings.use_interleaved_mode) {}
 
 NtpPacket ClientAssociation::make_request(std::uint64_t counter_send, NonceSource& nonce_source) {
   NtpHeader header{.transmit = generate_nonzero_nonce(nonce_source, 0)};
@@ -103,7 +101,7 @@ NtpPacket ClientAssociation::make_request(std::uint64_t counter_send, NonceSourc
                                                     .index = request_count_};
   NtpPacket packet;
   encode_header(header, packet);
-  if (use_fine_root_distance_ && extension_fallback_.select_next_request()) {
+  if (extension_fallback_.select_next_request()) {
     append_fine_root_distance(kUnknownFineRootDistance, packet);
   }
   if (authenticator_) {

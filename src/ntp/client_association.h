@@ -21,8 +21,6 @@ struct AssociationSettings {
   /// then arrives one poll late and a simulated server has no such latency; turn it on with a real
   /// network. See journal/packet-timestamps.md.
   bool use_interleaved_mode = false;
-  /// Asks for the extension field 0xF323, and falls back if the server drops or ignores it.
-  bool use_fine_root_distance = true;
 
   bool operator==(const AssociationSettings&) const = default;
 };
@@ -154,7 +152,6 @@ class ClientAssociation {
 
   std::optional<Authenticator> authenticator_;
   bool use_interleaved_mode_;
-  bool use_fine_root_distance_;
   ExtensionFallback extension_fallback_;
   std::uint32_t fed_reference_id_ = 0;
   std::uint64_t request_count_ = 0;
