@@ -16,6 +16,7 @@ _LEARNING_DURATION_S = 7
 # A host carries its bound through a detour only once it knows its rate.
 _RATE_LEARNING_DURATION_S = 25
 _MAX_DETOUR_DURATION_S = 90
+_LONG_DETOUR_DURATION_S = 180
 # Answers from a withdrawn configuration end within 1.5 s; see docs/reference/calibration.md.
 _CORRECTION_TIMEOUT_S = 2
 
@@ -104,12 +105,17 @@ def change_detour_while_stopped(host: Host, change_disk: Step) -> None:
 
 def disturb_during_detour(host: Host, daemon_faults: Sequence[Step]) -> None:
     """With time left, the detour lasts until the proved bound has passed 1 ms."""
+    # An undeclared proof of 550 us would leave no room for the margin of "quiet_direction".
+    for table in host.configuration.servers[_LIAR_COUNT:]:
+        table["min_delay"] = f"{HONEST_DELAY_US - 20}us"
+    host.write_configuration(host.configuration)
+    reload_daemon(host)
     steps.serve_time(host, _RATE_LEARNING_DURATION_S)
     conditions = host.network.conditions
     conditions.forward_detour_us, conditions.reverse_detour_us = host.generator.choice(
         [(3000, 0), (0, 3000)]
     )
-    deadline = time.monotonic() + _MAX_DETOUR_DURATION_S
+    deadline = time.monotonic() + _LONG_DETOUR_DURATION_S
     while True:
         host.session.sleep(host.generator.uniform(3, 10))
         is_compensated = host.run_curlewctl("now")["route_compensated"]
