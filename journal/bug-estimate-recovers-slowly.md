@@ -1,6 +1,6 @@
 # The estimate can stay 20 us off for ten minutes after a fault
 
-**Fixed** for the known scenario in 0.6.0; its cause was [a faked shorter route that was kept](phase-likelihood.md#other-fixes), not the weights below. No promise broke, but `curlew-bench swarm` could exit with 1.
+**Partly fixed.** The known scenario is fixed in 0.6.0; its cause was [a faked shorter route that was kept](phase-likelihood.md#other-fixes), not the weights below. No promise broke, but `curlew-bench swarm` could exit with 1.
 
 - **Found by** the swarm's `recovery` rule, in 16 of 20,000 scenarios of 8 hosts.
 - **Shows as** a host that differs by 10 to 20 us from the same run without faults, five to eleven minutes after the last one.
@@ -30,3 +30,6 @@ The failures are among the 13 of seeds 28010 and 28011 and up to 4 that attempts
 
 **Tests.** `PreciseOffsetReplacesTheHistoryOfAHoldover`, `NearServerWithAConstantOffsetStaysARivalButACreepingOneDoesNot` and
 `scenarios/regressions/recovery/imprecise-history-after-holdover.toml`. `near-servers-disagree.toml` is beside it.
+
+**Open.** One of 1,500 new scenarios of 2 hosts still fails (`swarm --seed 88123 --first 121 --count 1 --hosts 2`), and so does `swarm --seed 81002 --first 76 --count 1 --hosts 8`.
+In each, a server without interleaved mode has a transmit latency of about 50 us, so it looks 25 us off, and the error after the faults is 15 to 23 us. Both recovered before the new local clock. No test asserts them.
