@@ -130,14 +130,14 @@ class Record:
             for path in sorted(directory.rglob("*.claims")):
                 self.claims[path.name.rsplit(".", 2)[0]] += _parse_lines(path, _parse_claim)
         self.events.sort(key=lambda event: int(event["time_ns"]))
+        self._subject_events: dict[str, list[Event]] = defaultdict(list)
+        for event in self.events:
+            self._subject_events[event["subject"]].append(event)
 
     def find_events(self, *kinds: str, subject: str | None = None) -> list[Event]:
         """Returns the matching events in time order."""
-        return [
-            event
-            for event in self.events
-            if event["kind"] in kinds and subject in (None, event["subject"])
-        ]
+        events = self.events if subject is None else self._subject_events[subject]
+        return [event for event in events if event["kind"] in kinds]
 
     def get_hosts(self) -> dict[str, Event]:
         return {event["subject"]: event for event in self.find_events("host")}
@@ -183,7 +183,8 @@ def _parse_event(value: Any) -> Event:
 
 def _parse_window(value: Any) -> Window:
     read_count, answer_count, leaked_number_count, *extremes = value
-    return Window(read_count, answer_count, leaked_number_count, [Answer(*row) for row in extremes])
+    answers = dict.fromkeys(Answer(*row) for row in extremes)  # One can be several extremes.
+    return Window(read_count, answer_count, leaked_number_count, list(answers))
 
 
 def _parse_claim(value: Any) -> tuple[int, Claim]:

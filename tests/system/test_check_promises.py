@@ -83,20 +83,21 @@ def test_oversized_bound_or_wrong_rate_fails(record: Path, field_index: int, rul
     assert_check_fails(record, f"VIOLATION of {rule} on {HOST}")
 
 
-@pytest.mark.parametrize("changes", [{"event_count": 10**6}, {"changed_count": 1}])
-def test_lost_or_moved_event_fails(record: Path, changes: dict[str, int]) -> None:
+def test_lost_event_moved_event_and_absent_claims_are_reported(record: Path) -> None:
+    changes = {HOST: {"event_count": 10**6}, "local.liars-sine": {"changed_count": 1}}
+
     def change_merge(event: dict[str, Any]) -> None:
-        if (event["kind"], event["subject"]) == ("merge", HOST):
-            event.update(changes)
+        if event["kind"] == "merge":
+            event.update(changes.get(event["subject"], {}))
 
     edit_lines(record, "*.events", change_merge)
-    assert_check_fails(record, f"VIOLATION of merged_event on {HOST}")
-
-
-def test_record_without_claims_fails(record: Path) -> None:
     for path in record.glob("*.claims"):
         path.unlink()
-    assert_check_fails(record, "MISSING claims of the rule commit_wait")
+    result = run_check("check", record)
+    assert result.returncode == 1
+    assert "MISSING claims of the rule commit_wait" in result.stdout
+    for host in changes:
+        assert f"VIOLATION of merged_event on {host}" in result.stdout
 
 
 def test_partial_run_that_shows_as_passed_fails(record: Path) -> None:
