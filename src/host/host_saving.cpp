@@ -9,8 +9,9 @@ namespace curlew {
 
 void Host::State::record_distrust() {
   is_contradiction_recorded = timekeeper.is_contradicted();
-  const Calibration record{.servers = servers.save_servers(identities.get_servers()),
-                           .is_contradicted = timekeeper.is_contradicted()};
+  Calibration record;
+  record.servers = servers.save_servers(identities.get_servers());
+  record.is_contradicted = is_contradiction_recorded;
   Bytes bytes;
   encode_calibration(record, bytes);
   actions.write_distrust_record(bytes);
