@@ -60,6 +60,30 @@ Answered shares (%), `true` first.
 
 A classifier of the ground truth, by the bound's author, put these outside the assumption. Two needed a reboot removed from the scenario first, and one swarm scenario no longer failed when it was classified.
 
+## An independent check
+
+A second classifier (`scripts/search_bound/quiet_assumption.py`) was written from the manual alone. It replaced the tests' lists of exempt traces. Directed traces then kept one direction inside the margin and ramped the other, with
+outages, crashes, liars, groups, polls of 0.25 to 64 s and margins of 10 to 300 us. Nine of 2,500 were wrong inside the assumption, all at margins below 300 us, by up to 3.9 ms. With the padding to 850 us removed,
+so were 6 of 4,000 at the default margin. One host of `surviving-page-with-newer-rate` was too.
+
+The argument had assumed that the host sees the same quiet directions as the ground truth. It does not: an outage multiplies the error of the estimated rate, and the oscillator's curvature alone exceeds a small threshold.
+A steady direction then looks noisy, and the limits follow the ramp. Now each run is judged at every offset that the rate limits permit. A limit follows each *possibly* quiet direction, and also grows as in holdover
+unless one is *certainly* quiet. The host's choices thus include those of the ground truth. Both samples then had no wrong answer inside.
+
+| Variant | `default-site-reroute-step`, answered (%) | Result |
+| --- | --- | --- |
+| Before | 98.96 (24 hosts, seed 7311); 98.03 (120 hosts, seed 7312) | |
+| No tolerance at the threshold | 94.2 (24 hosts) | A band of 3.2 us adds up the noise of busy directions. |
+| **A tolerance of 3.3 us** | 97.96 (120 hosts) | The manual states it. |
+| The same threshold for runs with a gap | | A restart of 20 s cost 8 s of answers. The assumption now doubles the threshold there, which makes the exact condition stricter and leaves the plain one sufficient. |
+| No wait for the rate after a boot | 97.98 (120 hosts) | It answered through a detour 14 s after a start, but kept the wrong rate bound of `surviving-page-with-newer-rate`. |
+
+- The 25 ppm had limited the half-width of the rate limits, but the estimate can lie at one end of them. It now limits the distance of each block's estimate from both ends.
+- The cost falls on outages, long polls and small margins: the directed traces answer 27% instead of 39%.
+- **What remains:** the lowest delay inside a block still depends on the estimated rate. Allowing for all 8 ppm there would leave no direction certainly quiet.
+- A changed `quiet_margin` kept limits that the old threshold had selected. It now discards them.
+- `curlew-bench live scenarios/demo.toml` answered 86.8%, because its daemons started without the warmup's clock page. They discarded the saved bound, and met the detour 14 s later, as after a boot. The bench now hands the page over.
+
 ## A smaller margin
 
 On `storm-realistic-hardware --declare 0.94`, margins of 5, 15 and 30 us all leave the 50 us bound at 80.2 to 80.3%, as with `true`. The proof takes 28 us, the server's error about 8 us, and the drift since the middle of the last block

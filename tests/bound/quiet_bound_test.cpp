@@ -1,6 +1,8 @@
 #include <gtest/gtest.h>
 
 #include "bound/bound_driver.h"
+#include "estimator/feed_forward_estimator.h"
+#include "support/fixture_file.h"
 
 namespace curlew {
 namespace {
@@ -24,12 +26,20 @@ class QuietBoundTest : public testing::Test, public BoundDriver {
     set_on_all_paths(delay, elapsed / 8s % 2 == 0 ? 150us : 450us);
   }
 
+  /// Speeds the counter up for one second, and delays the requests by as much as it has gained.
+  void hide_drift(double rate_change_ppb) {
+    rate.ppb += rate_change_ppb;
+    add_delay_to_all_paths(round_to_duration(rate.ppb - initial_rate.ppb), {});
+  }
+
   void apply_correction(const MinDelays& min_delays) {
     set_on_all_paths(&ScriptedPath::min_delays, min_delays);
     estimator->apply_correction(
         {.declarations = std::vector<Declarations>(paths.size(), {.min_delays = min_delays})},
         counter);
   }
+
+  const Rate initial_rate = rate;
 };
 
 class RandomQuietBoundTest : public QuietBoundTest, public testing::WithParamInterface<int> {
@@ -114,6 +124,31 @@ TEST_F(QuietBoundTest, DrainCannotUndoWhatAQueueHid) {
   EXPECT_TRUE(is_covered());
 }
 
+// At this margin, the oscillator alone bends the steady replies by more than the threshold.
+TEST_F(QuietBoundTest, RateChangeCannotHideTheQuietDirection) {
+  settings.route_floors.quiet_margin = 12us;
+  ASSERT_TRUE(estimator->reconfigure(settings, saved_server_indexes));
+  set_on_all_paths(&ScriptedPath::queue_mean, 100ns);
+  run_for(2min);
+  add_delay_to_all_paths(3ms, {});
+  run_for(4min);
+  run_for(150s, [&] { hide_drift(90); });
+  EXPECT_TRUE(is_covered());
+}
+
+// At the estimated rate, each outage looks like a step of the steady replies.
+TEST_F(QuietBoundTest, OutagesCannotHideTheQuietDirection) {
+  settings.route_floors.quiet_margin = 90us;
+  ASSERT_TRUE(estimator->reconfigure(settings, saved_server_indexes));
+  set_on_all_paths(&ScriptedPath::queue_mean, 100ns);
+  start_detour();
+  run_for(6min, [&] {
+    set_on_all_paths(&ScriptedPath::is_reachable, elapsed % 56s < 16s);
+    hide_drift(20);
+  });
+  EXPECT_TRUE(is_covered());
+}
+
 TEST_F(QuietBoundTest, StepInBothDirectionsCostsOneBlockOfHoldover) {
   start_detour();
   for (int step_count = 0; step_count < 2; ++step_count) {
@@ -182,6 +217,35 @@ TEST_F(QuietBoundTest, RestartResumesOnlyWithinTheBootAndTheMode) {
   settings.route_floors = kQuietRouteFloors;
   ASSERT_TRUE(restart_from(carried_state));
   EXPECT_EQ(run_for(1min), 60);
+}
+
+// The steps are smooth at the default margin, and not quiet at the smaller one.
+TEST_F(QuietBoundTest, ChangedMarginDiscardsTheLimits) {
+  start_detour();
+  add_delay_to_all_paths(-140us, 140us);
+  run_for(1min);
+  add_delay_to_all_paths(-140us, 140us);
+  run_for(1min);
+  const Bytes state = save_state();
+  settings.route_floors.quiet_margin = 30us;
+  ASSERT_TRUE(estimator->reconfigure(settings, saved_server_indexes));
+  EXPECT_EQ(run_for(10s), 10);
+  ASSERT_TRUE(restart_from(state));
+  EXPECT_EQ(run_for(10s), 10);
+}
+
+// The fixture is the result of save_state() after start_detour().
+TEST_F(QuietBoundTest, ResumesFromTheSavedFixture) {
+  start_detour();
+  estimator = make_feed_forward_estimator(settings);
+  const Bytes state = read_fixture("bound/fixtures/quiet-state-v6.bin");
+  ByteReader reader(state);
+  ASSERT_TRUE(estimator->restore_state(reader, {.is_same_boot = true,
+                                                .now = counter,
+                                                .saved_server_indexes = saved_server_indexes,
+                                                .format_version = 6}));
+  EXPECT_EQ(run_for(3min), 0);
+  EXPECT_TRUE(bound->route_compensated);
 }
 
 TEST_F(QuietBoundTest, CounterDiscontinuityDiscardsTheLimits) {

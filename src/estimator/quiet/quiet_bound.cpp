@@ -33,6 +33,7 @@ double get_max_curvature_ppm_per_s(const OscillatorEnvelope& envelope) {
 
 QuietBound::QuietBound(const EstimatorSettings& settings) : settings_(settings), votes_(settings) {
   state_.servers.resize(settings.server_count);
+  state_.margin = settings.route_floors.quiet_margin;
 }
 
 double QuietBound::get_time_s(CounterTime counter) const {
@@ -48,9 +49,7 @@ std::int64_t QuietBound::get_block_index(double time_s) const {
   return static_cast<std::int64_t>(std::floor((time_s + 1e-6 * offset_us_) / kBlockDurationS));
 }
 
-double QuietBound::get_margin_us() const {
-  return to_microseconds(settings_.route_floors.quiet_margin);
-}
+double QuietBound::get_margin_us() const { return to_microseconds(state_.margin); }
 
 void QuietBound::add_exchange(const Exchange& exchange) {
   if (!limits_) {
@@ -80,7 +79,8 @@ void QuietBound::close_block(Server& server) {
     return;
   }
   const double middle_s = (static_cast<double>(server.block_index++) + 0.5) * kBlockDurationS;
-  Block block{.time_s = middle_s - 1e-6 * offset_us_, .delays_us = kUnlimited};
+  Block block{
+      .time_s = middle_s - 1e-6 * offset_us_, .slope_ppm = slope_ppm_, .delays_us = kUnlimited};
   server.error_us = 0;
   for (const std::size_t end : kDirections) {
     double own_proof_us = kNoLimit;
@@ -98,7 +98,7 @@ void QuietBound::close_block(Server& server) {
     block.own_proofs_us[end] = own_proof_us - to_pair_us(server.min_delays)[end];
   }
   server.samples.clear();
-  server.path.add_block(block, slope_ppm_, limits_->slopes, get_margin_us());
+  server.path.add_block(block, limits_->slopes, get_margin_us());
   refresh_server(server);
 }
 
@@ -207,6 +207,10 @@ void QuietBound::handle_lost_bound() { *this = QuietBound(settings_); }
 
 void QuietBound::reconfigure(const EstimatorSettings& settings, const StateIndexes& state_indexes,
                              const point::ClockView& /*clock*/) {
+  if (settings.route_floors.quiet_margin != state_.margin) {
+    *this = QuietBound(settings);
+    return;
+  }
   settings_ = settings;
   votes_ = VoteMap(settings);
   state_.servers = select_states(state_.servers, state_indexes, settings.server_count);

@@ -16,7 +16,7 @@ namespace curlew::quiet {
 /// Invariant: a path that meets the assumption has limits that hold true time and its rate.
 ///
 /// All state is relative to the counter, so it outlasts a restart of the local clock. The estimate
-/// only places the blocks, and gives the rate at which their delays are compared.
+/// only places the blocks, and gives the rate at which the delays inside one block are compared.
 class QuietBound final : public DetourBound {
  public:
   explicit QuietBound(const EstimatorSettings& settings);
@@ -81,12 +81,15 @@ class QuietBound final : public DetourBound {
     /// Since when every answer has been proved, or since the last promotion of the successors.
     double successor_start_s = 0;
     std::vector<Server> servers;
+    /// It decided which directions of `servers` were quiet.
+    Duration margin{};
 
     friend void visit_tagged_fields(MaybeConst<State> auto& state, auto&& visitor) {
       visitor(1, state.origin_counter);
       visitor(2, state.origin_time);
       visitor(3, state.successor_start_s);
       visitor(4, state.servers);
+      visitor(5, state.margin);
     }
   };
 

@@ -1,5 +1,7 @@
 #include "estimator/quiet/quiet_path.h"
 
+#include <functional>
+#include <numeric>
 #include <span>
 
 namespace curlew::quiet {
@@ -9,24 +11,113 @@ namespace {
 constexpr std::size_t kRunBlockCount = 4;
 /// Blocks that are more than eight blocks apart are in no run.
 constexpr double kMaxGapS = 68;
+/// A run of adjacent blocks spans 24 s, and any other at least 32 s.
+constexpr double kMaxAdjacentSpanS = 28;
 /// These span about 2 minutes, and the best span for a slope is 77 s with the default settings.
 constexpr std::size_t kMaxPositionCount = 12;
 
 /// As shares of the margin: 50 and 150 us by default.
 constexpr double kMaxResidualShare = 1.0 / 6;
 constexpr double kMaxLagShare = 0.5;
+/// A residual within 3.3 us of the threshold may count as quiet or not. That covers the default
+/// envelope's curvature over adjacent blocks.
+constexpr double kToleranceShare = 1.0 / 90;
 
-/// A block's lowest delay is defined only at the true slope. Soon after a start, the estimated one
-/// can be that of a ramp, which makes the ramp's direction look quiet and the other one noisy.
-bool is_slope_known(const SlopeLimits& slopes) {
-  constexpr double kMaxErrorPpm = 22;
+/// Returns how far the blocks' estimated slopes can have moved a residual. Soon after a start, the
+/// estimate can be that of a ramp, which changes a block's lowest delay. Returns 0 if each estimate
+/// is within about 25 ppm of both limits; the assumption covers the remaining error.
+double find_projection_error_us(std::span<const Block> run, const SlopeLimits& slopes) {
+  constexpr double kKnownSlopeErrorPpm = 22;
   constexpr double kRunDurationS = 32;
-  return (slopes.limits_ppm[kForward] + slopes.limits_ppm[kReverse]) / 2 <=
-         kMaxErrorPpm + slopes.max_curvature_ppm_per_s * kRunDurationS;
+  /// Half a block, times the largest sum of a residual's absolute weights.
+  constexpr double kErrorUsPerPpm = 4 * 1.4;
+  double error_ppm = 0;
+  for (const Block& block : run) {
+    error_ppm = std::max({error_ppm, slopes.limits_ppm[kForward] - block.slope_ppm,
+                          slopes.limits_ppm[kReverse] + block.slope_ppm});
+  }
+  return error_ppm <= kKnownSlopeErrorPpm + slopes.max_curvature_ppm_per_s * kRunDurationS
+             ? 0
+             : kErrorUsPerPpm * error_ppm;
 }
 
-bool has_quiet_direction(const Block& block, std::size_t direction) {
-  return ((block.quiet_mask >> direction) & 1U) != 0;
+bool has_direction(std::uint8_t mask, std::size_t direction) {
+  return ((mask >> direction) & 1U) != 0;
+}
+
+/// Returns the residual at `index` of the least-squares line through a value of each block of a
+/// run. The fit is over the blocks' indexes. One over their times would absorb a step during a gap.
+double compute_residual(std::span<const Block> run, std::size_t index, const auto& get_value) {
+  constexpr std::array<double, kRunBlockCount> kCenteredIndexes{-1.5, -0.5, 0.5, 1.5};
+  constexpr double kIndexSquareSum = 5;
+  double residual = 0;
+  for (std::size_t other = 0; other < kRunBlockCount; ++other) {
+    residual += (get_value(run[index]) - get_value(run[other])) *
+                (1.0 / kRunBlockCount +
+                 kCenteredIndexes[index] * kCenteredIndexes[other] / kIndexSquareSum);
+  }
+  return residual;
+}
+
+struct ResidualRange {
+  double min_us = 0;
+  double max_us = 0;
+};
+
+/// Returns the range of the largest absolute residual of a direction's real delays, over all
+/// offsets that `slopes` permit. The slope matters only if the blocks are unevenly spaced.
+ResidualRange find_residual_range(std::span<const Block> run, std::size_t direction,
+                                  const SlopeLimits& slopes) {
+  const double projection_error_us = find_projection_error_us(run, slopes);
+  ResidualRange range;
+  for (std::size_t index = 0; index < kRunBlockCount; ++index) {
+    // A parabola around the nearer inner block is the worst case of the curvature.
+    const double vertex_s = run[std::clamp<std::size_t>(index, 1, 2)].time_s;
+    const double max_slope_ppm = slopes.get_limit_ppm(direction, vertex_s);
+    const double min_slope_ppm = -slopes.get_limit_ppm(1 - direction, vertex_s);
+    const double residual_us = std::abs(compute_residual(run, index, [&](const Block& block) {
+      return block.delays_us[direction] -
+             std::midpoint(min_slope_ppm, max_slope_ppm) * (block.time_s - vertex_s);
+    }));
+    const double slope_error_us = (max_slope_ppm - min_slope_ppm) / 2 *
+                                  compute_residual(run, index, std::mem_fn(&Block::time_s));
+    const double curvature_error_us = compute_residual(run, index, [&](const Block& block) {
+      return slopes.max_curvature_ppm_per_s * std::pow(block.time_s - vertex_s, 2) / 2;
+    });
+    const double error_us =
+        std::abs(slope_error_us) + std::abs(curvature_error_us) + projection_error_us;
+    range.min_us = std::max(range.min_us, residual_us - error_us);
+    range.max_us = std::max(range.max_us, residual_us + error_us);
+  }
+  return range;
+}
+
+/// Marks the directions that are quiet in the last four `blocks`.
+void mark_quiet_directions(std::span<Block> blocks, const SlopeLimits& slopes, double margin_us) {
+  const auto has_gap = [](const Block& previous, const Block& block) {
+    return block.time_s - previous.time_s > kMaxGapS;
+  };
+  if (blocks.size() < kRunBlockCount ||
+      std::ranges::adjacent_find(blocks, has_gap) != blocks.end()) {
+    return;
+  }
+  const bool are_adjacent = blocks.back().time_s - blocks.front().time_s <= kMaxAdjacentSpanS;
+  // The offset is less certain over a longer run, so the assumption counts larger residuals there.
+  const double max_residual_us = (are_adjacent ? 1 : 2) * kMaxResidualShare * margin_us;
+  const double tolerance_us = kToleranceShare * margin_us;
+  for (const std::size_t direction : kDirections) {
+    const ResidualRange range = find_residual_range(blocks, direction, slopes);
+    const bool is_quiet = range.max_us <= max_residual_us + tolerance_us;
+    const auto bit = static_cast<std::uint8_t>(1U << direction);
+    for (Block& block : blocks.subspan(1)) {
+      if (is_quiet || range.min_us <= max_residual_us - tolerance_us) {
+        block.possibly_quiet_mask |= bit;
+      }
+      if (is_quiet) {
+        block.quiet_mask |= bit;
+      }
+    }
+  }
 }
 
 }  // namespace
@@ -35,16 +126,16 @@ void TrackedEnd::add_block(const Block& previous, const Block& block, std::size_
                            double max_lag_us) {
   Pair movements_us{-kNoLimit, -kNoLimit};
   for (const std::size_t direction : kDirections) {
-    if (has_quiet_direction(block, direction)) {
+    if (has_direction(block.possibly_quiet_mask, direction)) {
       const double change_us = block.delays_us[direction] - previous.delays_us[direction];
       movements_us[direction] = (direction == end ? change_us : -change_us) - lags_us[direction];
     }
   }
-  const double movement_us =
-      block.quiet_mask != 0 ? std::ranges::max(movements_us) : block.holdovers_us[end];
+  const double movement_us = std::max(std::ranges::max(movements_us),
+                                      block.quiet_mask != 0 ? -kNoLimit : block.holdovers_us[end]);
   limit_us += movement_us;
   for (const std::size_t direction : kDirections) {
-    lags_us[direction] = has_quiet_direction(block, direction)
+    lags_us[direction] = has_direction(block.quiet_mask, direction)
                              ? std::min(movement_us - movements_us[direction], max_lag_us)
                              : 0;
   }
@@ -71,38 +162,7 @@ void QuietPath::Ends::add_proofs(const Block& block) {
   }
 }
 
-bool QuietPath::is_quiet(std::size_t direction, double slope_ppm, double margin_us) const {
-  if (blocks_.size() < kRunBlockCount) {
-    return false;
-  }
-  // The fit is over the blocks' indexes. One over their times would absorb a step during a gap.
-  constexpr std::array<double, kRunBlockCount> kCenteredIndexes{-1.5, -0.5, 0.5, 1.5};
-  constexpr double kIndexSquareSum = 5;
-  std::array<double, kRunBlockCount> delays_us{};
-  double mean_us = 0;
-  double trend_us = 0;
-  for (std::size_t index = 1; index < kRunBlockCount; ++index) {
-    if (blocks_[index].time_s - blocks_[index - 1].time_s > kMaxGapS) {
-      return false;
-    }
-    delays_us[index] =
-        blocks_[index].delays_us[direction] - blocks_[0].delays_us[direction] -
-        kDirectionSigns[direction] * slope_ppm * (blocks_[index].time_s - blocks_[0].time_s);
-    mean_us += delays_us[index] / kRunBlockCount;
-    trend_us += delays_us[index] * kCenteredIndexes[index] / kIndexSquareSum;
-  }
-  for (std::size_t index = 0; index < kRunBlockCount; ++index) {
-    if (std::abs(delays_us[index] - mean_us - trend_us * kCenteredIndexes[index]) >
-        kMaxResidualShare * margin_us) {
-      return false;
-    }
-  }
-  return true;
-}
-
-void QuietPath::add_block(Block block, double slope_ppm, const SlopeLimits& slopes,
-                          double margin_us) {
-  block.quiet_mask = 0;
+void QuietPath::add_block(Block block, const SlopeLimits& slopes, double margin_us) {
   for (const std::size_t end : kDirections) {
     const double previous_time_s = blocks_.empty() ? block.time_s : blocks_.back().time_s;
     block.holdovers_us[end] = std::min(slopes.get_growth_us(end, previous_time_s, block.time_s),
@@ -126,15 +186,7 @@ void QuietPath::add_block(Block block, double slope_ppm, const SlopeLimits& slop
     positions_.push_back({.time_s = block.time_s});
   }
   blocks_.push_back(block);
-  std::uint8_t quiet_mask = 0;
-  for (const std::size_t direction : kDirections) {
-    if (is_slope_known(slopes) && is_quiet(direction, slope_ppm, margin_us)) {
-      quiet_mask |= static_cast<std::uint8_t>(1U << direction);
-    }
-  }
-  for (Block& covered : std::span(blocks_).subspan(1)) {
-    covered.quiet_mask |= quiet_mask;
-  }
+  mark_quiet_directions(blocks_, slopes, margin_us);
   replay_blocks(margin_us);
 }
 

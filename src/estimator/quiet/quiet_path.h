@@ -11,6 +11,8 @@ namespace curlew::quiet {
 /// One path's exchanges of one block, projected to the block's middle.
 struct Block {
   double time_s = 0;
+  /// The estimated slope, which the projection uses.
+  double slope_ppm = 0;
   /// The lowest apparent delay of each direction: the real one plus or minus the offset.
   Pair delays_us{};
   /// From the proved bound, which holds even if this server lies.
@@ -19,12 +21,15 @@ struct Block {
   Pair own_proofs_us = kUnlimited;
   /// How far the slope's limits let each end move since the previous block.
   Pair holdovers_us = kUnlimited;
-  /// Bit i is set if direction i was quiet since the previous block.
+  /// Bit i is set if direction i was quiet since the previous block at every possible offset.
   std::uint8_t quiet_mask = 0;
+  /// Likewise, at any possible offset.
+  std::uint8_t possibly_quiet_mask = 0;
 };
 
 /// One end of a path's interval. Its limit is the largest sum of apparent movements over all
-/// sequences of quiet directions, counted from the proof that makes it lowest.
+/// sequences of possibly quiet directions, counted from the proof that makes it lowest. Holdover is
+/// one more choice in a step in which no direction is certainly quiet.
 struct TrackedEnd {
   double limit_us = kNoLimit;
   /// How far inside the limit the sequences are that end in each direction.
@@ -39,9 +44,9 @@ struct TrackedEnd {
 /// The limits that one path gives under the assumption of docs/reference/detours.md.
 class QuietPath {
  public:
-  /// `block` is later than the previous one. Its last two fields are ignored. `slope_ppm` is the
-  /// estimated slope, and `slopes` are the current limits.
-  void add_block(Block block, double slope_ppm, const SlopeLimits& slopes, double margin_us);
+  /// `block` is later than the previous one. Its last three fields are unset. `slopes` are the
+  /// current limits.
+  void add_block(Block block, const SlopeLimits& slopes, double margin_us);
 
   /// Returns the limit at `time_s`, without the margin and the server's error.
   [[nodiscard]] double get_limit_us(std::size_t end, double time_s,
@@ -100,8 +105,6 @@ class QuietPath {
     }
   };
 
-  [[nodiscard]] bool is_quiet(std::size_t direction, double slope_ppm, double margin_us) const;
-
   /// The last four. A later block can still show that a direction was quiet between them.
   std::vector<Block> blocks_;
   /// At the first of them, before its proofs.
@@ -114,7 +117,7 @@ class QuietPath {
 };
 
 void visit_fields(MaybeConst<Block> auto& block, auto& visitor) {
-  visitor(block.time_s, block.quiet_mask);
+  visitor(block.time_s, block.slope_ppm, block.quiet_mask, block.possibly_quiet_mask);
   for (const std::size_t index : kDirections) {
     visitor(block.delays_us[index], block.proofs_us[index], block.own_proofs_us[index],
             block.holdovers_us[index]);
