@@ -13,14 +13,16 @@ from .fabric_generator import draw_fabric_scenario
 from .generator import draw_scenario
 from .metro import draw_metro_scenario
 from .replay import (
+    OUTSIDE_ASSUMPTION,
+    RULES,
     VIOLATIONS,
-    WEAKNESSES,
     Outcome,
     ReplayCommand,
     check_scenario,
     minimize_scenario,
 )
 from .scenario import Scenario, decode_scenario, encode_scenario
+from .simulation import count_wrong_answers
 from .trace import build_trace
 
 VARIANTS = {"undeclared": False, "declared": True}
@@ -62,7 +64,11 @@ def parse_arguments() -> argparse.Namespace:
     trace = commands.add_parser("trace", help="print a scenario's input for curlewctl replay")
     for command in (check, minimize, trace):
         command.add_argument("scenario", type=Path, help="a JSON file that search wrote")
-    minimize.add_argument("rule", choices=VIOLATIONS + WEAKNESSES)
+    minimize.add_argument("rule", choices=RULES)
+    classify = commands.add_parser(
+        "classify", help="count a simulation's wrong answers inside the quiet-direction assumption"
+    )
+    classify.add_argument("scenario", type=Path, help="a TOML file that curlew-bench swarm wrote")
     arguments = parser.parse_args()
     if arguments.command == "search":
         for name, minimum in (("seed", 0), ("count", 1), ("jobs", 1)):
@@ -93,6 +99,8 @@ def check_seed(
 def print_findings(name: str, outcome: Outcome) -> None:
     for rule, description in outcome.findings.items():
         severity = "VIOLATION" if rule in VIOLATIONS else "weakness"
+        if rule == OUTSIDE_ASSUMPTION:
+            severity = "wrong outside"
         print(f"{name}: {severity} of {rule}: {description}", flush=True)
 
 
@@ -128,7 +136,7 @@ def search_seeds(arguments: argparse.Namespace) -> set[str]:
                     (arguments.output_dir / f"{seed}-{variant}.json").write_text(text)
     for variant, counts in trace_counts.items():
         print(f"{variant}: {format_shares(query_counts[variant])}")
-        rules = ", ".join(f"{rule} {counts[rule]}" for rule in VIOLATIONS + WEAKNESSES)
+        rules = ", ".join(f"{rule} {counts[rule]}" for rule in RULES)
         print(f"{variant}: findings in {len(seeds):,} traces: {rules}")
     return {rule for counts in trace_counts.values() for rule in counts}
 
@@ -137,6 +145,11 @@ def run_command(arguments: argparse.Namespace) -> set[str]:
     """Returns the broken rules that the command has reported."""
     if arguments.command == "search":
         return search_seeds(arguments)
+    if arguments.command == "classify":
+        curlew_bench = arguments.curlewctl.with_name("curlew-bench")
+        counts = count_wrong_answers(curlew_bench, arguments.scenario)
+        print(f"wrong answers: {counts['inside']} inside, {counts['outside']} outside")
+        return {"coverage"} if counts["inside"] else set()
     scenario = read_scenario(arguments.scenario)
     if arguments.command == "trace":
         sys.stdout.write(build_trace(scenario).text)

@@ -3,19 +3,24 @@
 import io
 import subprocess
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, replace
+from functools import partial
 from pathlib import Path
 
 import numpy as np
 
+from .quiet_assumption import classify_answers, find_assumption_starts
 from .scenario import Floats, Integers, Mask, Scenario
 from .trace import Trace, build_trace
 
 # A single answer that breaks one of these rules fails the search.
 VIOLATIONS = ("coverage", "rate", "order", "limit")
+# A wrong answer outside the assumption of route_floors = "quiet_direction" breaks no promise.
+OUTSIDE_ASSUMPTION = "assumption"
 # These break no promise. They are reported from MIN_WEAKNESS_QUERIES queries in a trace.
 WEAKNESSES = ("accuracy", "availability", "recovery")
+RULES = (*VIOLATIONS, OUTSIDE_ASSUMPTION, *WEAKNESSES)
 MIN_WEAKNESS_QUERIES = 60
 TARGET_NS = 50_000
 MAX_BOUND_NS = 1_000_000
@@ -75,7 +80,29 @@ def measure_misses(replay: ReplayCommand, scenario: Scenario) -> tuple[Floats, I
     return trace.query_s[is_answered], np.maximum(outside_ns[is_answered], 0)
 
 
-def check_answers(trace: Trace, rows: list[str]) -> Outcome:
+def find_exempt_answers(
+    replay: ReplayCommand, scenario: Scenario, trace: Trace, rows: list[str], is_wrong: Mask
+) -> Mask:
+    """Returns which of the wrong answers are flagged and outside the quiet-direction assumption."""
+    is_answered, _, *ends_ns, _, _ = parse_answers(rows)
+    _, _, *proved_ends_ns, _, _ = parse_answers(
+        run_replay(replace(replay, route_floors="false"), scenario, trace)
+    )
+    is_proved = is_answered & np.equal(ends_ns, proved_ends_ns).all(axis=0)
+    is_exempt = is_wrong & ~is_proved
+    starts_s = find_assumption_starts(trace.query_s, is_proved)[is_exempt]
+    is_inside = classify_answers(
+        trace.paths, scenario.tolerated_liars, trace.query_s[is_exempt], starts_s
+    )
+    is_inside &= np.maximum(starts_s, 0) >= scenario.fault_model_start_s
+    is_exempt[is_exempt] = ~is_inside
+    return is_exempt
+
+
+def check_answers(
+    trace: Trace, rows: list[str], find_exempt: Callable[[Mask], Mask] = np.zeros_like
+) -> Outcome:
+    """`find_exempt` selects, from the wrong answers, those that break no promise."""
     is_answered, time_ns, earliest_ns, latest_ns, rate_ppb, rate_bound_ppb = parse_answers(rows)
     error_ns = np.abs(time_ns - trace.true_time_ns) * is_answered
     bound_ns = np.maximum(latest_ns - time_ns, time_ns - earliest_ns)
@@ -84,20 +111,27 @@ def check_answers(trace: Trace, rows: list[str]) -> Outcome:
 
     def record_finding(rule: str, is_failing: Mask, amounts: Floats, unit: str) -> None:
         times_s = trace.query_s[is_failing]
-        if len(times_s) >= (1 if rule in VIOLATIONS else MIN_WEAKNESS_QUERIES):
+        if len(times_s) >= (MIN_WEAKNESS_QUERIES if rule in WEAKNESSES else 1):
             findings[rule] = f"{len(times_s)} queries from {times_s[0]:.1f} to {times_s[-1]:.1f} s"
             if max_amount := amounts[is_failing].max():
                 findings[rule] += f", by up to {max_amount:,.0f} {unit}"
 
     outside_ns = np.maximum(earliest_ns - trace.true_time_ns, trace.true_time_ns - latest_ns)
     limit_excesses_ns = (bound_ns - MAX_BOUND_NS, earliest_ns - time_ns, time_ns - latest_ns)
+    rate_excess_ppb = np.abs(rate_ppb - trace.true_rate_ppb) - rate_bound_ppb
+    is_promised = is_answered & trace.is_inside_fault_model
+    is_wrong = is_promised & ((outside_ns > 0) | (rate_excess_ppb > 0))
+    if is_wrong.any():
+        is_exempt = find_exempt(is_wrong)
+        record_finding(OUTSIDE_ASSUMPTION, is_exempt, np.maximum(outside_ns, 0), "ns")
+        is_promised &= ~is_exempt
     for rule, excess, unit in (
         ("coverage", outside_ns, "ns"),
-        ("rate", np.abs(rate_ppb - trace.true_rate_ppb) - rate_bound_ppb, "ppb"),
+        ("rate", rate_excess_ppb, "ppb"),
         ("order", np.maximum.accumulate(time_ns) - time_ns, "ns"),
         ("limit", np.max(limit_excesses_ns, axis=0), "ns"),
     ):
-        is_checked = is_answered & (trace.is_inside_fault_model | (rule in ("order", "limit")))
+        is_checked = is_answered if rule in ("order", "limit") else is_promised
         record_finding(rule, is_checked & ~(excess <= 0), excess, unit)
     is_avoidable_miss = trace.has_clean_majority & ~is_accurate
     is_final = trace.query_s > trace.query_s[-1] - RECOVERY_CHECK_S
@@ -117,7 +151,10 @@ def check_answers(trace: Trace, rows: list[str]) -> Outcome:
 
 def check_scenario(replay: ReplayCommand, scenario: Scenario) -> Outcome:
     trace = build_trace(scenario)
-    return check_answers(trace, run_replay(replay, scenario, trace))
+    rows = run_replay(replay, scenario, trace)
+    if replay.route_floors != "quiet_direction":
+        return check_answers(trace, rows)
+    return check_answers(trace, rows, partial(find_exempt_answers, replay, scenario, trace, rows))
 
 
 def list_simplifications(scenario: Scenario) -> Iterator[Scenario]:

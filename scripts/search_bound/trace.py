@@ -10,6 +10,7 @@ from .fabric_faults import CLIENT_REACTIONS, FABRIC_FAULTS, apply_fabric_fault
 from .lies import LIES, apply_lie
 from .metro import METRO_FAULTS, apply_metro_fault
 from .oscillator import Oscillator
+from .quiet_assumption import PathDelays
 from .scenario import FORWARD, REVERSE, Exchanges, Floats, Integers, Mask, Scenario, Server
 
 EPOCH_NS = 1_811_000_000 * 10**9
@@ -38,6 +39,8 @@ class Trace:
     # Whether most votes have given recent clean exchanges for CLEAN_MAJORITY_DURATION_S.
     has_clean_majority: Mask
     is_inside_fault_model: Mask
+    # One element for each server.
+    paths: list[PathDelays]
 
 
 def round_to_ns(times_s: Floats) -> Integers:
@@ -117,6 +120,7 @@ def build_trace(scenario: Scenario) -> Trace:
     queries_s = [QUERY_INTERVAL_S * (np.arange(query_count) + random.random(query_count))]
     rows = [HEADER + scenario.has_declarations * ",min_forward_delay_ns,min_reverse_delay_ns"]
     clean_arrivals_s: dict[str | int, Floats] = {}
+    paths = []
     for index, server in enumerate(scenario.servers):
         exchanges = build_exchanges(scenario, index, oscillator)
         receive_s, transmit_s, arrival_s = compute_timestamps(server, exchanges)
@@ -147,6 +151,8 @@ def build_trace(scenario: Scenario) -> Trace:
         )
         vote = server.group or index
         clean_arrivals_s[vote] = np.append(clean_arrivals_s.get(vote, []), arrival_s[is_clean])
+        delays_s = np.array([receive_s - exchanges.send_s, arrival_s - transmit_s])
+        paths.append(PathDelays(vote, arrival_s, delays_s, exchanges.root_distance_s))
 
     for fault in scenario.faults:
         if fault.kind == "restart":
@@ -172,4 +178,5 @@ def build_trace(scenario: Scenario) -> Trace:
         true_rate_ppb=1e9 * oscillator.compute_rates(query_s),
         has_clean_majority=~has_recent_event(minority_s, query_s, CLEAN_MAJORITY_DURATION_S),
         is_inside_fault_model=query_s >= scenario.fault_model_start_s,
+        paths=paths,
     )

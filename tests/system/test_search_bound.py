@@ -2,7 +2,6 @@
 
 import json
 import os
-import re
 import subprocess
 from collections.abc import Callable
 from pathlib import Path
@@ -26,22 +25,6 @@ SERVER = {
     "root_distance_s": 1e-6,
     "error_share": 1,
     "error_period_s": 100,
-}
-
-# In these, the changes in the quiet directions add up to more than the margin.
-OUTSIDE_QUIET_ASSUMPTION = {
-    "drift-rises-from-uncounted-level",
-    "excess-lie-tilts-rate",
-    "new-queue-hides-drift-3",
-    "noisy-queue-hides-fast-drift",
-    "opposite-jump-interrupts-drift",
-    "queued-block-undoes-hidden-drift",
-    "restart-during-hidden-drift",
-    "restart-in-queue-hides-drift",
-    "silent-paths-outvote-drift",
-    "step-as-root-distance-shrinks",
-    "steps-hide-drift",
-    "two-way-cubic",
 }
 
 with_each_setting = pytest.mark.parametrize(
@@ -94,11 +77,7 @@ def test_random_traces_have_no_violation(family_options: list[str], settings: li
 )
 def test_past_failure_has_no_violation(path: Path, settings: list[str]) -> None:
     result = run_search(*settings, "check", path)
-    if settings == ["--route-floors=quiet_direction"] and path.stem in OUTSIDE_QUIET_ASSUMPTION:
-        assert "queries: answered" in result.stdout, result.stderr
-        assert not re.search("VIOLATION of (order|limit)", result.stdout)
-    else:
-        assert result.returncode == 0, result.stdout + result.stderr
+    assert result.returncode == 0, result.stdout + result.stderr
 
 
 def test_repeated_server_holdovers_move_a_quiet_end_only_until_the_detour_ends() -> None:
@@ -110,6 +89,21 @@ def test_repeated_server_holdovers_move_a_quiet_end_only_until_the_detour_ends()
     times_s, misses_ns = measure_misses(ReplayCommand(curlewctl, "quiet_direction"), scenario)
     assert 0 < misses_ns.max() < 200_000
     assert times_s[misses_ns > 0].max() < detour_end_s + 2 < times_s[-1]
+    path = SOURCE_DIRECTORY / "scenarios/limits/long-server-holdovers.json"
+    result = run_search("--route-floors=quiet_direction", "check", path)
+    assert "wrong outside of assumption" in result.stdout
+
+
+def test_wrong_flagged_answer_inside_the_quiet_assumption_is_a_violation(tmp_path: Path) -> None:
+    curlewctl = tmp_path / "curlewctl"
+    curlewctl.write_text(
+        f'#!/bin/sh\n"{PROGRAM_DIRECTORY}/curlewctl" "$@" | awk -F, -v OFS=, -v options="$*" '
+        "'options ~ /quiet/ && $4 && ++count == 200 { $4 = $5 } { print }'\n"
+    )
+    curlewctl.chmod(0o755)
+    path = write_scenario(tmp_path, [])
+    result = run_search("--curlewctl", curlewctl, "--route-floors=quiet_direction", "check", path)
+    assert "VIOLATION of coverage: 1 queries" in result.stdout
 
 
 def test_crash_at_detour_start_keeps_the_answers() -> None:
