@@ -166,9 +166,11 @@ Result<int> run_trace_command(const TraceOptions& options) {
   std::unique_ptr<SimulationObserver> printer;
   if (options.format == "replay") {
     end_before_counter_reset(scenario, host_index);
-    printer = std::make_unique<ReplayPrinter>(scenario, host_index);
-  } else {
+  }
+  if (options.format == "probes") {
     printer = std::make_unique<ProbePrinter>();
+  } else {
+    printer = std::make_unique<ReplayPrinter>(scenario, host_index);
   }
   SimulationOptions simulation{.observers = {{host_index, printer.get()}}};
   if (!options.runs_fleet) {
@@ -192,8 +194,9 @@ void add_trace_command(Command& program) {
       .exclude_option(host);
   command
       .add_option("--format", options.format,
-                  "probes: answers with ground truth; replay: input for curlewctl replay")
-      .set_choices({"probes", "replay"});
+                  "probes: answers with ground truth; replay: input for curlewctl replay; "
+                  "events: the same rows, also after a counter reset")
+      .set_choices({"probes", "replay", "events"});
   add_estimator_option(command, options.estimator_name);
   // Reproduces the queue waits of `simulate` exactly. Off because it costs a whole run; turn it on
   // to examine a rare failure. See journal/server-queues.md.
