@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include <csignal>
+#include <cstring>
 #include <thread>
 
 #include "bench/emulation/fault_injection.h"
@@ -12,6 +13,7 @@
 #include "bench/live/scored_host.h"
 #include "bench/process/scratch_directory.h"
 #include "bench/score/refinement_scorer.h"
+#include "client/counter_description.h"
 #include "daemon/status_file.h"
 #include "history/history_reader.h"
 #include "host/counter_identification.h"
@@ -57,6 +59,7 @@ class LiveHost final : public ScoredHost {
         write_disk_image(environment_.get_state_directory(), std::exchange(state_.disk, {})));
     CURLEW_RETURN_IF_ERROR(reset_memory(time));
     if (!condition.is_daemon_down) {
+      CURLEW_RETURN_IF_ERROR(write_warm_page());
       CURLEW_RETURN_IF_ERROR(start_daemon());
       signal_daemon_condition();
     }
@@ -156,6 +159,17 @@ class LiveHost final : public ScoredHost {
                           environment_.runtime_directory.string(), error.message());
     }
     return write_fault_file();
+  }
+
+  /// A daemon that finds no page discards its saved bound, and starts as after a reboot.
+  Result<> write_warm_page() {
+    state_.page.counter_key =
+        compute_counter_key(state_.page.counter_kind, make_boot_id(host_index, state_.boot_index));
+    std::string contents(kClockPageFileSize, '\0');
+    std::memcpy(contents.data(), &state_.page, sizeof state_.page);
+    const std::filesystem::path path = environment_.runtime_directory / kClockPageFileName;
+    CURLEW_ASSIGN_OR_RETURN(const auto file, open_file(path, O_WRONLY | O_CREAT));
+    return write_all(file, view_as_bytes(contents), path);
   }
 
   [[nodiscard]] std::filesystem::path get_fault_path() const {

@@ -195,7 +195,7 @@ WarmHostState SimulatedHost::export_state(Tally& tally) {
     complete_save();
   }
   stop_daemon();
-  return {disk_.get_image(), disk_snapshots_, last_saved_, condition_.boot_index};
+  return {disk_.get_image(), disk_snapshots_, last_saved_, condition_.boot_index, page_};
 }
 
 void SimulatedHost::send_packet(std::size_t server_index, FlowId flow_id, ByteView packet) {

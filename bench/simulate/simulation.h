@@ -62,13 +62,14 @@ void run_simulation(const sim::Scenario& scenario, const RunDescription& run,
 [[nodiscard]] Score score_simulation(const sim::Scenario& scenario,
                                      const SimulationOptions& options = {});
 
-/// A host's disk at the end of the warmup.
+/// A host's disk and clock page at the end of the warmup.
 struct WarmHostState {
   sim::DiskImage disk;
   /// The warmup's kDiskSnapshot faults that a later kStart needs, by time.
   std::map<sim::ScenarioTime, sim::DiskImage> disk_snapshots;
   std::optional<ObservedCalibration> last_saved;
   std::size_t boot_index = 0;
+  ClockPage page;
 };
 
 /// Runs the warmup only, with the faults before its end, and lets each running daemon save once

@@ -194,3 +194,11 @@ def test_bad_options_exit_with_code_2(
     result = run_program("curlew-bench", "live", scenario, *arguments, cwd=tmp_path)
     assert result.returncode == 2
     assert expected_message in result.stderr
+
+
+def test_daemons_resume_the_bound_of_the_warmup(tmp_path: Path) -> None:
+    scenario = write_scenario(tmp_path, 5, (0, 'kind = "loss", probability = 1'))
+    # The loss starts before the daemons do, so only the saved bound can give answers.
+    scenario.write_text(scenario.read_text().replace('at = "70m0s"', 'at = "69m50s"'))
+    with start_live_bench(scenario) as bench:
+        assert read_score(bench, 0)["availability"] == 1
