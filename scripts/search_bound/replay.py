@@ -89,7 +89,7 @@ def find_exempt_answers(
         run_replay(replace(replay, route_floors="false"), scenario, trace)
     )
     is_proved = is_answered & np.equal(ends_ns, proved_ends_ns).all(axis=0)
-    is_exempt = is_wrong & ~is_proved
+    is_exempt: Mask = is_wrong & ~is_proved
     starts_s = find_assumption_starts(trace.query_s, is_proved)[is_exempt]
     is_inside = classify_answers(
         trace.paths, scenario.tolerated_liars, trace.query_s[is_exempt], starts_s
