@@ -69,6 +69,7 @@ def parse_arguments() -> argparse.Namespace:
         "classify", help="count a simulation's wrong answers inside the quiet-direction assumption"
     )
     classify.add_argument("scenario", type=Path, help="a TOML file that curlew-bench swarm wrote")
+    classify.add_argument("--exact-host", type=int, help="trace this host with --with-fleet")
     arguments = parser.parse_args()
     if arguments.command == "search":
         for name, minimum in (("seed", 0), ("count", 1), ("jobs", 1)):
@@ -147,7 +148,7 @@ def run_command(arguments: argparse.Namespace) -> set[str]:
         return search_seeds(arguments)
     if arguments.command == "classify":
         curlew_bench = arguments.curlewctl.with_name("curlew-bench")
-        counts = count_wrong_answers(curlew_bench, arguments.scenario)
+        counts = count_wrong_answers(curlew_bench, arguments.scenario, arguments.exact_host)
         print(f"wrong answers: {counts['inside']} inside, {counts['outside']} outside")
         return {"coverage"} if counts["inside"] else set()
     scenario = read_scenario(arguments.scenario)

@@ -106,11 +106,14 @@ def classify_counter_run(exchanges: list[Row], probes: list[Row], tolerated_liar
     return np.asarray(is_inside | is_proved[is_wrong])
 
 
-def count_wrong_answers(curlew_bench: Path, scenario_path: Path) -> Counter[str]:
+def count_wrong_answers(
+    curlew_bench: Path, scenario_path: Path, exact_host: int | None = None
+) -> Counter[str]:
     """Returns how many wrong answers of all hosts are "inside" and "outside" the assumption.
 
     The scenario must be inside the fault model, and list its sites and servers. Its hosts must all
-    poll every server. A warmup has no ground truth, and is ignored.
+    poll every server. A warmup has no ground truth, and is ignored. Only `exact_host` is traced
+    with the other hosts, which reproduces the queue waits of `simulate` and costs a whole run.
     """
     try:
         scenario = tomllib.loads(scenario_path.read_text(encoding="utf-8-sig"))
@@ -123,6 +126,8 @@ def count_wrong_answers(curlew_bench: Path, scenario_path: Path) -> Counter[str]
     for host_index in range(host_count):
         command = [str(curlew_bench), "trace", str(scenario_path), f"--host={host_index}"]
         command.append("--route-floors=quiet_direction")
+        if host_index == exact_host:
+            command.append("--with-fleet")
         probes = read_trace(command, "probes")
         if not any(map(is_wrong_answer, probes)):
             continue

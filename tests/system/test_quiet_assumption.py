@@ -3,6 +3,7 @@
 import itertools
 import json
 import math
+import re
 from pathlib import Path
 
 import numpy as np
@@ -159,6 +160,7 @@ def test_saved_scenario_has_no_wrong_answer_inside_the_assumption(
     result = run_program(curlew_bench, "simulate", path, "--threads=2", *options)
     score = json.loads(result.stdout)
     if result.returncode != 0 or min(score["coverage"], score["rate_coverage"]) < 1:
-        counts = count_wrong_answers(curlew_bench, path)
+        worst_host = re.search(r"host (\d+)", score["promise_evidence"]["bound"])
+        counts = count_wrong_answers(curlew_bench, path, int(worst_host[1]) if worst_host else None)
         assert counts["inside"] == 0
         assert counts["outside"] > 0
