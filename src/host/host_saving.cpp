@@ -11,7 +11,7 @@ void Host::State::record_distrust() {
   is_contradiction_recorded = timekeeper.is_contradicted();
   Calibration record;
   record.servers = servers.save_servers(identities.get_servers());
-  record.is_contradicted = is_contradiction_recorded;
+  record.is_contradicted = timekeeper.is_contradicted();
   Bytes bytes;
   encode_calibration(record, bytes);
   actions.write_distrust_record(bytes);
