@@ -151,12 +151,13 @@ TEST_F(SuspendReaderTest, OffsetOfATimeNamespaceNeitherIsNorHidesASuspend) {
 }
 
 TEST_F(SuspendReaderTest, ReaderInATimeNamespaceRecoversFromALackOfDescriptors) {
-  const auto read_after_failure = [this] {
+  // UBSan needs a descriptor to check a member access of the fixture.
+  const auto read_after_failure = [path = directory.get_path()] {
     rlimit limit{};
     ::getrlimit(RLIMIT_NOFILE, &limit);
     const rlimit exhausted_limit{0, limit.rlim_max};
     ::setrlimit(RLIMIT_NOFILE, &exhausted_limit);
-    const Clock new_clock(directory.get_path());
+    const Clock new_clock(path);
     ::setrlimit(RLIMIT_NOFILE, &limit);
     return new_clock.read().has_time() ? 1 : 0;
   };
