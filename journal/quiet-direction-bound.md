@@ -84,6 +84,17 @@ unless one is *certainly* quiet. The host's choices thus include those of the gr
 - A changed `quiet_margin` kept limits that the old threshold had selected. It now discards them.
 - `curlew-bench live scenarios/demo.toml` answered 86.8%, because its daemons started without the warmup's clock page. They discarded the saved bound, and met the detour 14 s later, as after a boot. The bench now hands the page over.
 
+| Traces with a wrong answer, after the change | `"quiet_direction"`: inside; outside | `true` |
+| --- | --- | --- |
+| First family, fabric, metro and excess lie, from seed 730000 | 0; 2, 7, 1 and 17 of 5,000 each | 0 of 1,000 each |
+| Steps, ramps, correlated queues, ended lies and controls | 0; 0 of 5,000 each | 0 of 1,000 each |
+| Swarm, seeds 7301 and 7302 (`--declare 0.94`), 2 hosts | 0; 3 of 12,000 | 0 of 4,000 |
+| Swarm with `--relays` and with `--ptp`, seed 7303 | 0; 0 of 300 each | |
+
+`tcp-sawtooth-reroute-step` answers 96.5% with 120 hosts and seed 7312, before and after the change, so it and `default-site-reroute-step` do not reliably reach 98%.
+Four swarm scenarios of seed 7302 broke another check, and are not diagnosed. Scenarios 1172, 3368 and 4809 had up to 22 answers wider than with the liars silent; 3368 also does by default, and 1172 did on that build.
+With `true`, scenario 713 was 14.6 us off at its check of recovery.
+
 ## A smaller margin
 
 On `storm-realistic-hardware --declare 0.94`, margins of 5, 15 and 30 us all leave the 50 us bound at 80.2 to 80.3%, as with `true`. The proof takes 28 us, the server's error about 8 us, and the drift since the middle of the last block
