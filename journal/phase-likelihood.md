@@ -115,7 +115,10 @@ Each mechanism was switched off by itself, before the deletions and the last cha
 | Creeping | 0.09 | 0.11 | 1.21 | 9.58 | 3.08 | Yes |
 | Outvote needs quorum | 0.09 | 0.11 | 1.10 | 9.70 | 3.08 | Yes |
 
-Deleted, because they gained nothing and no test needs them: the slow rise of a server's advertised error, the spread added to a level's edge, and the floor on a path's noise ("honest noise").
+Deleted, because they gained nothing and no test needs them: the spread added to a level's edge, and the floor on a path's noise ("honest noise").
+
+Deleting the slow rise of a server's advertised error was a mistake that this set did not show. A comparison with 0.5.0 on 150 other random scenarios found one that fell from 100% to 93% within 50 us:
+with a sawtooth of root dispersion, the distant servers' errors no longer refuted two near liars that were 63 us off. The rise is back. `tests/simulate/near_liar_test.cpp` has 65 to 76% without it, and 95 to 100% with it, over four seeds.
 
 Kept without a gain in the table: the slope correction lowers the realistic rate error from 50 to 45 ppb. Excluded histories lower the misses of all 1,190 hard hosts from 0.118% to 0.098%.
 The check of the rate against the bound, the distrust of silent servers, successive shortcuts and discarding an imprecise history guard against faults that these sets rarely have.

@@ -25,6 +25,7 @@ std::span<const NamedParameter> list_parameters() {
       {"spread_share", &Parameters::spread_share},
       {"rise_block_count", &Parameters::rise_block_count},
       {"residual_scale", &Parameters::residual_scale},
+      {"server_error_rise_s", &Parameters::server_error_rise_s},
       {"queue_weight", &Parameters::queue_weight},
       {"min_queue_ratio", &Parameters::min_queue_ratio},
       {"fall_weight", &Parameters::fall_weight},

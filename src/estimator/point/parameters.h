@@ -31,6 +31,10 @@ struct Parameters {
   /// Temperatures return to their mean within hours, and the rate to the baseline.
   double slope_decay_s = 14000;
 
+  /// Root dispersion grows between a server's updates although its error does not, so an increase
+  /// counts only over this time.
+  double server_error_rise_s = 900;
+
   // Delay levels.
 
   /// Weight of one block in the jitter and in a falling noise.

@@ -15,9 +15,6 @@ constexpr double kShortBlockShare = 0.6;
 /// Requests to one server within this time are one poll.
 constexpr double kMaxPairDurationS = 0.1;
 
-/// One step of NTP's resolution can be rounding alone.
-constexpr double kRootDistanceResolutionUs = 15.3;
-
 /// Without a calibration, the rate can be wrong by many ppm for about this time.
 constexpr double kRateSettlingS = 40;
 /// The first fit after a pause is the least reliable, so the pause counts as at most this time.
@@ -30,7 +27,7 @@ constexpr double kRateCheckSpanS = 400;
 PointEstimator::PointEstimator(const EstimatorSettings& settings, const Parameters& parameters)
     : parameters_(&parameters),
       votes_(settings),
-      server_errors_us_(settings.server_count),
+      server_errors_(parameters, settings.server_count),
       min_delays_(settings.server_count),
       rate_error_(settings.envelope.max_nominal_error),
       clock_(parameters, votes_, std::vector<PathLevels>(settings.server_count), {}, 0),
@@ -39,8 +36,7 @@ PointEstimator::PointEstimator(const EstimatorSettings& settings, const Paramete
       offsets_(settings.server_count) {}
 
 void PointEstimator::add_exchange(const Exchange& exchange) {
-  server_errors_us_[exchange.server_index] =
-      std::max(0.0, to_microseconds(exchange.root_distance) - kRootDistanceResolutionUs);
+  server_errors_.add_exchange(exchange);
   min_delays_[exchange.server_index] = exchange.min_delays;
   if (is_tracking_ && origin_->get_time_s(exchange.counter_receive) >
                           block_end_s_ + std::max(kMaxGapS, 3 * block_interval_s_)) {
@@ -85,8 +81,8 @@ void PointEstimator::close_block() {
     blocks[index] = block.is_empty() ? excluded_histories_[index].get_open_block() : block;
     excluded_histories_[index] = {};
   }
-  const double advance_us =
-      clock_.fit_blocks(blocks, block_end_s_, get_long_term_slope_ppm(), server_errors_us_);
+  const double advance_us = clock_.fit_blocks(blocks, block_end_s_, get_long_term_slope_ppm(),
+                                              server_errors_.get_errors_us());
   const ClockFilter& filter = clock_.get_filter();
   const UncertainValue slope_ppm{filter.get_trajectory().slope_ppm,
                                  std::sqrt(filter.get_slope_variance_ppm2())};
@@ -130,7 +126,7 @@ UncertainValue PointEstimator::find_offset(std::span<const PathHistory> historie
     const std::span<const Block> blocks = histories[index].get_store().get_blocks();
     offset.current_us = offset.is_known_liar
                             ? WindowOffset{}
-                            : estimate_path_offset(blocks, server_errors_us_[index],
+                            : estimate_path_offset(blocks, server_errors_.get_errors_us()[index],
                                                    min_delays_[index], *parameters_);
     const bool is_silent = !blocks.empty() && blocks.back().drift_variance_us2 < drift_variance_us2;
     offset.is_distrusted = is_silent || offset.is_known_liar ||
@@ -220,9 +216,10 @@ ClockView PointEstimator::get_clock_view() const {
 void PointEstimator::review_history() {
   next_review_time_s_ = block_end_s_ + kReviewIntervalS;
   discard_ended_shortcuts(histories_, offsets_, votes_, block_end_s_, *parameters_);
-  baseline_ = update_baseline(baseline_, histories_, server_errors_us_, run_start_s_, votes_);
+  baseline_ =
+      update_baseline(baseline_, histories_, server_errors_.get_errors_us(), run_start_s_, votes_);
   if (baseline_ && block_end_s_ > run_start_s_ + kReviewIntervalS &&
-      is_clock_following_queue(histories_, server_errors_us_,
+      is_clock_following_queue(histories_, server_errors_.get_errors_us(),
                                std::max(run_start_s_, block_end_s_ - kRateCheckSpanS), votes_)) {
     const Trajectory& trajectory = clock_.get_trajectory();
     clock_ = LocalClock(*parameters_, votes_, clock_.get_paths(),

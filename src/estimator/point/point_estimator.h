@@ -12,6 +12,7 @@
 #include "estimator/point/clock_listener.h"
 #include "estimator/point/local_clock.h"
 #include "estimator/point/offset_vote.h"
+#include "estimator/point/server_errors.h"
 
 namespace curlew::point {
 
@@ -113,8 +114,7 @@ class PointEstimator {
   const Parameters* parameters_;
   VoteMap votes_;
   ClockListener* listener_ = nullptr;
-  /// What each server last advertised.
-  std::vector<double> server_errors_us_;
+  ServerErrors server_errors_;
   std::vector<MinDelays> min_delays_;
   Rate rate_;
   Rate rate_error_;

@@ -10,7 +10,7 @@ void PointEstimator::reconfigure(const EstimatorSettings& settings,
                                  const StateIndexes& state_indexes) {
   const std::size_t server_count = settings.server_count;
   votes_ = VoteMap(settings);
-  server_errors_us_ = select_states(server_errors_us_, state_indexes, server_count);
+  server_errors_.select_servers(state_indexes);
   min_delays_ = select_states(min_delays_, state_indexes, server_count);
   excluded_histories_ = select_states(excluded_histories_, state_indexes, server_count);
   clock_.set_paths(votes_, select_states(clock_.get_paths(), state_indexes, server_count));
