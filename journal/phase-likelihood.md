@@ -119,6 +119,7 @@ Deleted, because they gained nothing and no test needs them: the spread added to
 
 Deleting the slow rise of a server's advertised error was a mistake that this set did not show. A comparison with 0.5.0 on 150 other random scenarios found one that fell from 100% to 93% within 50 us:
 with a sawtooth of root dispersion, the distant servers' errors no longer refuted two near liars that were 63 us off. The rise is back. `tests/simulate/near_liar_test.cpp` has 65 to 76% without it, and 95 to 100% with it, over four seeds.
+Its former time constant of 900 s fails `imprecise-history-after-holdover.toml` with the new clock (13.6 us after 353 s). 60, 120, 240 and 450 s each pass both, and 120 s is in use.
 
 Kept without a gain in the table: the slope correction lowers the realistic rate error from 50 to 45 ppb. Excluded histories lower the misses of all 1,190 hard hosts from 0.118% to 0.098%.
 The check of the rate against the bound, the distrust of silent servers, successive shortcuts and discarding an imprecise history guard against faults that these sets rarely have.

@@ -32,8 +32,8 @@ struct Parameters {
   double slope_decay_s = 14000;
 
   /// Root dispersion grows between a server's updates although its error does not, so an increase
-  /// counts only over this time.
-  double server_error_rise_s = 900;
+  /// counts only over this time. A much longer one lets a real holdover into the history.
+  double server_error_rise_s = 120;
 
   // Delay levels.
 
