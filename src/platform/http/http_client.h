@@ -1,0 +1,72 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "common/result.h"
+
+namespace curlew {
+
+/// Secrets come from files, so that no command line has one. Empty paths are unused.
+struct HttpCredentials {
+  std::filesystem::path ca_path;  ///< Replaces the system's authorities. Servers are always verified.
+  std::filesystem::path certificate_path;  ///< A client certificate in PEM.
+  std::filesystem::path key_path;          ///< Its key, unless the certificate's file has it.
+  std::filesystem::path password_path;     ///< One line, "USER:PASSWORD".
+  std::filesystem::path token_path;        ///< One line with a bearer token.
+};
+
+struct HttpRequest {
+  std::string url;  ///< http or https. Redirects are not followed.
+  std::chrono::steady_clock::time_point deadline;
+  std::optional<std::string> form_body;  ///< URL-encoded. Makes the request a POST.
+  bool accepts_compression = false;
+  std::size_t max_body_size = 0;  ///< After decompression. A longer body is an error.
+  /// If not empty, the request is for exactly these bytes from `range_offset`. They are valid if
+  /// the status is 206, and any other successful response is an error.
+  std::span<std::byte> range_destination;
+  std::uint64_t range_offset = 0;
+};
+
+struct HttpResponse {
+  int status = 0;
+  std::string body;  ///< Empty for a range.
+};
+
+/// Returns an error unless `url` is an http or https URL without a user or a password. The error
+/// has no password.
+[[nodiscard]] Result<> check_http_url(const std::string& url);
+
+/// Percent-encodes everything but letters, digits and "-._~".
+[[nodiscard]] std::string escape_url_text(std::string_view text);
+
+/// Runs requests concurrently on one thread of its own, over persistent connections. Thread-safe.
+class HttpClient {
+ public:
+  /// Runs on the client's thread, and may start further requests. An error has no credentials.
+  using Callback = std::function<void(Result<HttpResponse>)>;
+
+  /// Up to `max_active_count` requests run at once, and the others wait in order. One that has run
+  /// for long no longer counts, so silent servers do not delay the others.
+  [[nodiscard]] static Result<std::unique_ptr<HttpClient>> create(
+      const HttpCredentials& credentials, std::size_t max_active_count,
+      std::size_t max_idle_connection_count);
+
+  /// Fails the unfinished requests.
+  virtual ~HttpClient() = default;
+
+  /// `callback` is called exactly once, at the latest shortly after the deadline.
+  virtual void start_request(HttpRequest request, Callback callback) = 0;
+
+  /// Returns the responses in the order of `requests`.
+  [[nodiscard]] std::vector<Result<HttpResponse>> run_requests(std::vector<HttpRequest> requests);
+};
+
+}  // namespace curlew

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/result.h"
+#include "stamp_source/source_listing.h"
+
+namespace curlew {
+
+struct PublisherOptions {
+  /// For a new index: the directory has every event of the host from this time on. The default is
+  /// its first event or the first watermark, whichever is earlier. Earlier times are a gap.
+  std::optional<std::int64_t> start_ns;
+};
+
+struct PublicationReport {
+  bool has_backlog = false;  ///< The update stopped at its limit of work. Call it again at once.
+  std::vector<std::string> warnings;
+};
+
+/// Indexes the stamp files of one directory, in its subdirectory "curlew-index".
+class StampPublisher {
+ public:
+  /// Continues an existing index. Fails if another publisher has the directory.
+  [[nodiscard]] static Result<std::unique_ptr<StampPublisher>> open(
+      const std::filesystem::path& directory, const PublisherOptions& options = {});
+
+  virtual ~StampPublisher() = default;
+
+  /// Publishes the blocks that have become durable. No writer that is created after the call begins
+  /// is expected to have an event before `host_watermark_ns`, which may be kNoTimeNs. After an
+  /// error, open the publisher again.
+  [[nodiscard]] virtual Result<PublicationReport> update_listing(
+      std::int64_t host_watermark_ns) = 0;
+};
+
+}  // namespace curlew

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <chrono>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "common/result.h"
+#include "platform/http/http_client.h"
+#include "stamp_source/source_listing.h"
+
+namespace curlew {
+
+struct SourceSetOptions {
+  HttpCredentials credentials;
+  std::size_t thread_count = 1;  ///< For transfers, including their decryption.
+  /// For the cached listings of all sources together. Past it, a listing is retrieved again.
+  std::size_t max_cache_size = std::size_t{64} << 20;
+};
+
+struct RangeRequest {
+  std::size_t source_index = 0;
+  /// From that source's listing, or a part of such a range. It must outlive the call.
+  const ListedRange* range = nullptr;
+};
+
+struct FetchedRanges {
+  /// For each request, exactly its bytes, which are not yet validated. The error has the kind
+  /// kBadInput if the file is gone or the range exceeds the memory limit, which a retry won't cure.
+  std::vector<Result<std::span<const std::byte>>> results;
+  std::shared_ptr<void> storage;  ///< Owns the bytes.
+};
+
+/// Retrieves listings and ranges from many stamp directories at once. Thread-safe, and concurrent
+/// calls share the connections. Every call returns by its deadline, with a result for each item.
+///
+/// A source that has let a request time out fails at once in later calls, until it has answered a
+/// probe in the background. It therefore delays one call, and not each.
+class SourceSet {
+ public:
+  using Deadline = std::chrono::steady_clock::time_point;
+
+  /// A location is a directory, or the http or https URL of one. Its position is the source's
+  /// index. Contacts no source, and raises the limit of open files for the connections.
+  [[nodiscard]] static Result<std::unique_ptr<SourceSet>> create(
+      const std::vector<std::string>& locations, const SourceSetOptions& options);
+
+  virtual ~SourceSet() = default;
+
+  /// Returns what each source has for `interval` now, without waiting for its watermark. A cached
+  /// listing is used if its watermark has passed the interval and it is younger than `max_age`, so
+  /// a backlog takes few requests. Otherwise it takes one for a recent interval, and two for an old
+  /// one. An empty interval gives only the version, the watermark and the late changes.
+  [[nodiscard]] virtual std::vector<Result<SourceListing>> list_sources(
+      std::span<const std::size_t> source_indexes, const StreamInterval& interval,
+      std::chrono::nanoseconds max_age, Deadline deadline) = 0;
+
+  /// Takes one request for each range. If the ranges exceed `max_size` bytes together, those of the
+  /// largest sources fail.
+  [[nodiscard]] virtual FetchedRanges fetch_ranges(std::span<const RangeRequest> requests,
+                                                   std::size_t max_size, Deadline deadline) = 0;
+};
+
+}  // namespace curlew
