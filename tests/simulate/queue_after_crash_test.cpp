@@ -4,7 +4,6 @@
 
 #include "bench/sim/scenario_file.h"
 #include "bench/simulate/simulation.h"
-#include "support/open_bug.h"
 
 namespace curlew {
 namespace {
@@ -25,12 +24,11 @@ event = [
   {at = "1222s", kind = "congestion", direction = "reverse", utilization = 0.8, queue_mean = "183us", standing = "188us"}]
 )";
 
-TEST(QueueAfterCrashTest, EstimateFollowsTheQueueInsideItsBound) {
+TEST(QueueAfterCrashTest, EstimateKeepsTimeAcrossStepsDuringTheDowntime) {
   const Score score =
       score_simulation(sim::parse_scenario(kQueueAfterCrashScenario, "test.toml").value());
   EXPECT_EQ(score.fleet.coverage, 1);
-  EXPECT_OPEN_BUG(score.fleet.within_target.value_or(0), testing::Gt(0.99), testing::Gt(0.25),
-                  "journal/bug-queue-after-crash-moves-estimate.md");
+  EXPECT_GT(score.fleet.within_target.value_or(0), 0.99);
 }
 
 }  // namespace

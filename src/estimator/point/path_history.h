@@ -49,6 +49,12 @@ class PathHistory {
   PathHistory() = default;
   explicit PathHistory(ExchangeStore store) : store_(std::move(store)) {}
 
+  /// Continues the route that `direction` had at `time_s`, so that a step since then is detected.
+  void resume_route(std::size_t direction, const StepDetector& step_detector, double time_s) {
+    directions_[direction].step_detector = step_detector;
+    last_time_s_ = time_s;
+  }
+
   /// `sample` is measured with a clock whose slope is wrong by at most `slope_error_ppm`.
   void add_sample(const Sample& sample, double slope_error_ppm);
 

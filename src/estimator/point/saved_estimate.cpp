@@ -213,6 +213,15 @@ void PointEstimator::restore_state(ByteReader& reader, const RestoreContext& con
   clock_ = LocalClock(*parameters_, votes_,
                       select_states(paths, context.saved_server_indexes, server_count), resumed,
                       std::max(kSavedSlopeErrorPpm, std::sqrt(std::abs(slope_variance_ppm2))));
+  for (std::size_t index = 0; is_tracking_ && index < server_count; ++index) {
+    for (const std::size_t direction : kDirections) {
+      if (const DelayLevel& level = clock_.get_paths()[index].levels[direction];
+          level.has_level()) {
+        histories_[index].resume_route(direction, {level.get_level_us(), level.get_noise_us()},
+                                       trajectory.time_s);
+      }
+    }
+  }
   // Another boot may have calibrated the counter differently, so its rate error stays the nominal
   // one.
   set_rate({trajectory.slope_ppm, is_tracking_ ? kSavedSlopeErrorPpm : 1e-3 * rate_error_.ppb});

@@ -11,6 +11,12 @@ namespace curlew::point {
 /// can be late, missed or false, and a step of the server's time looks the same.
 class StepDetector {
  public:
+  StepDetector() = default;
+  /// Continues a series whose lowest delays were about `min_us`, with a spread of `variation_us`.
+  StepDetector(double min_us, double variation_us) : variation_us_(variation_us) {
+    start_route(min_us);
+  }
+
   /// Returns whether `delay_us` completes the evidence for a step. `drift_us` limits the part of
   /// its change that an error of the clock's rate explains.
   [[nodiscard]] bool add_delay(double delay_us, double drift_us);
