@@ -16,7 +16,8 @@ namespace curlew {
 
 /// Secrets come from files, so that no command line has one. Empty paths are unused.
 struct HttpCredentials {
-  std::filesystem::path ca_path;  ///< Replaces the system's authorities. Servers are always verified.
+  std::filesystem::path
+      ca_path;  ///< Replaces the system's authorities. Servers are always verified.
   std::filesystem::path certificate_path;  ///< A client certificate in PEM.
   std::filesystem::path key_path;          ///< Its key, unless the certificate's file has it.
   std::filesystem::path password_path;     ///< One line, "USER:PASSWORD".

@@ -1,0 +1,274 @@
+#include "platform/http/http_client.h"
+
+#include <sys/epoll.h>
+
+#include <algorithm>
+#include <csignal>
+#include <deque>
+#include <latch>
+#include <list>
+#include <thread>
+
+#include "platform/http/http_transfer.h"
+#include "platform/worker.h"
+
+namespace curlew {
+namespace {
+
+using std::chrono::steady_clock;
+
+/// A request that has run for longer no longer counts as active.
+constexpr std::chrono::milliseconds kMaxActiveDuration{50};
+constexpr std::chrono::milliseconds kDeadlineCheckInterval{10};
+
+class CurlClient final : public HttpClient {
+ public:
+  CurlClient(LoadedCredentials credentials, std::size_t max_active_count,
+             std::size_t max_idle_connection_count)
+      : credentials_(std::move(credentials)), max_active_count_(max_active_count) {
+    CURLM* const multi = multi_.get();
+    ::curl_multi_setopt(multi, CURLMOPT_MAXCONNECTS, static_cast<long>(max_idle_connection_count));
+    ::curl_multi_setopt(multi, CURLMOPT_SOCKETFUNCTION, watch_socket);
+    ::curl_multi_setopt(multi, CURLMOPT_SOCKETDATA, this);
+    watch_socket(nullptr, commands_.get_descriptor(), CURL_POLL_IN, this, nullptr);
+    thread_ = std::jthread([this] { run_loop(); });
+  }
+
+  ~CurlClient() override {
+    commands_.post_completion([this] { is_stopping_ = true; });
+    thread_.join();
+  }
+
+  void start_request(HttpRequest request, Callback callback) override {
+    const std::scoped_lock lock(mutex_);
+    if (submitted_.empty()) {
+      commands_.post_completion([] {});
+    }
+    submitted_.push_back({std::move(request), std::move(callback)});
+  }
+
+ private:
+  struct QueuedRequest {
+    HttpRequest request;
+    Callback callback;
+  };
+
+  struct Slot : HttpTransfer {
+    using HttpTransfer::HttpTransfer;
+
+    std::list<Slot>::iterator position;
+    SteadyTime start_time;
+    SteadyTime deadline;
+    bool is_active = false;
+  };
+
+  static int watch_socket(CURL* /*handle*/, curl_socket_t socket, int action, void* self,
+                          void* /*socket_data*/) {
+    const int epoll = static_cast<CurlClient*>(self)->epoll_.get();
+    epoll_event event{.events = ((action & CURL_POLL_IN) != 0 ? EPOLLIN : 0U) |
+                                ((action & CURL_POLL_OUT) != 0 ? EPOLLOUT : 0U),
+                      .data = {.fd = socket}};
+    if (action == CURL_POLL_REMOVE) {
+      ::epoll_ctl(epoll, EPOLL_CTL_DEL, socket, nullptr);
+    } else if (::epoll_ctl(epoll, EPOLL_CTL_ADD, socket, &event) != 0) {
+      ::epoll_ctl(epoll, EPOLL_CTL_MOD, socket, &event);
+    }
+    return 0;
+  }
+
+  void run_loop() {
+    ::pthread_setname_np(::pthread_self(), "curlew-http");
+    sigset_t signals;
+    ::sigfillset(&signals);
+    ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+    while (true) {
+      const bool has_work = take_submitted_requests() || !running_.empty();
+      if (is_stopping_ && !has_work) {
+        return;
+      }
+      if (const SteadyTime now = steady_clock::now(); is_stopping_ || now >= next_check_time_) {
+        expire_requests(is_stopping_ ? SteadyTime::max() : now);
+        next_check_time_ = now + kDeadlineCheckInterval;
+      }
+      start_queued_requests();
+      run_socket_action(CURL_SOCKET_TIMEOUT, 0);
+      if (!finish_requests() && !is_stopping_) {
+        wait_for_sockets(has_work);
+        finish_requests();
+      }
+    }
+  }
+
+  /// Returns whether a request is queued.
+  bool take_submitted_requests() {
+    const std::scoped_lock lock(mutex_);
+    std::ranges::move(submitted_, std::back_inserter(queued_));
+    submitted_.clear();
+    return !queued_.empty();
+  }
+
+  void expire_requests(SteadyTime now) {
+    for (auto next = running_.begin(); next != running_.end();) {
+      Slot& slot = *next++;
+      if (slot.deadline <= now) {
+        finish_slot(slot, CURLE_OPERATION_TIMEDOUT);
+      } else if (now - slot.start_time >= kMaxActiveDuration) {
+        active_count_ -= std::exchange(slot.is_active, false) ? 1 : 0;
+      }
+    }
+    std::erase_if(queued_, [now](const QueuedRequest& queued) {
+      if (queued.request.deadline > now) {
+        return false;
+      }
+      queued.callback(make_failure("{}", ::curl_easy_strerror(CURLE_OPERATION_TIMEDOUT)));
+      return true;
+    });
+  }
+
+  void start_queued_requests() {
+    for (; !queued_.empty() && active_count_ < max_active_count_; queued_.pop_front()) {
+      if (idle_.empty()) {
+        idle_.emplace_front(credentials_);
+      }
+      running_.splice(running_.begin(), idle_, idle_.begin());
+      Slot& slot = running_.front();
+      slot.position = running_.begin();
+      slot.start_time = steady_clock::now();
+      slot.deadline = queued_.front().request.deadline;
+      slot.is_active = true;
+      ++active_count_;
+      slot.prepare_request(std::move(queued_.front().request), std::move(queued_.front().callback));
+      if (::curl_multi_add_handle(multi_.get(), slot.get_handle()) != CURLM_OK) {
+        finish_slot(slot, CURLE_OUT_OF_MEMORY);
+      }
+    }
+  }
+
+  void run_socket_action(curl_socket_t socket, int events) {
+    int running_count = 0;
+    ::curl_multi_socket_action(multi_.get(), socket, events, &running_count);
+  }
+
+  void wait_for_sockets(bool has_work) {
+    long timeout_ms = -1;
+    ::curl_multi_timeout(multi_.get(), &timeout_ms);
+    if (has_work && (timeout_ms < 0 || timeout_ms > kDeadlineCheckInterval.count())) {
+      timeout_ms = kDeadlineCheckInterval.count();
+    }
+    std::array<epoll_event, 256> events;
+    const int count =
+        ::epoll_wait(epoll_.get(), events.data(), events.size(), static_cast<int>(timeout_ms));
+    for (const epoll_event& event : std::span(events).first(std::max(count, 0))) {
+      if (event.data.fd == commands_.get_descriptor()) {
+        commands_.run_completions();
+      } else {
+        run_socket_action(event.data.fd,
+                          ((event.events & ~EPOLLOUT) != 0 ? CURL_CSELECT_IN : 0) |
+                              ((event.events & EPOLLOUT) != 0 ? CURL_CSELECT_OUT : 0));
+      }
+    }
+  }
+
+  /// Returns whether a request has ended.
+  bool finish_requests() {
+    bool has_finished = false;
+    int remaining_count = 0;
+    while (const CURLMsg* message = ::curl_multi_info_read(multi_.get(), &remaining_count)) {
+      finish_slot(static_cast<Slot&>(HttpTransfer::find_by_handle(message->easy_handle)),
+                  message->data.result);
+      has_finished = true;
+    }
+    return has_finished;
+  }
+
+  void finish_slot(Slot& slot, CURLcode code) {
+    ::curl_multi_remove_handle(multi_.get(), slot.get_handle());
+    active_count_ -= slot.is_active ? 1 : 0;
+    slot.finish_request(code);
+    idle_.splice(idle_.begin(), running_, slot.position);
+    if (idle_.size() > max_active_count_) {
+      idle_.pop_back();
+    }
+  }
+
+  const LoadedCredentials credentials_;
+  const std::size_t max_active_count_;
+  CompletionQueue commands_;
+  std::mutex mutex_;
+  std::vector<QueuedRequest> submitted_;  ///< Guarded by `mutex_`.
+
+  // These belong to `thread_`.
+  FileDescriptor epoll_ = adopt_descriptor(::epoll_create1(EPOLL_CLOEXEC), "epoll_create1");
+  std::unique_ptr<CURLM, CURLMcode (*)(CURLM*)> multi_{::curl_multi_init(), ::curl_multi_cleanup};
+  std::deque<QueuedRequest> queued_;
+  std::list<Slot> running_;
+  std::list<Slot> idle_;
+  std::size_t active_count_ = 0;
+  SteadyTime next_check_time_;
+  bool is_stopping_ = false;
+  std::jthread thread_;
+};
+
+}  // namespace
+
+Result<> check_http_url(const std::string& url) {
+  const std::unique_ptr<CURLU, void (*)(CURLU*)> parsed(::curl_url(), ::curl_url_cleanup);
+  const auto get_part = [&parsed](CURLUPart part) -> std::optional<std::string> {
+    char* text = nullptr;
+    ::curl_url_get(parsed.get(), part, &text, 0);
+    const std::unique_ptr<char, void (*)(void*)> owner(text, ::curl_free);
+    return text != nullptr ? std::optional<std::string>(text) : std::nullopt;
+  };
+  // An invalid URL is not quoted, because any part of it may be a password.
+  if (const CURLUcode code = ::curl_url_set(parsed.get(), CURLUPART_URL, url.c_str(), 0);
+      code != CURLUE_OK) {
+    return make_input_error("invalid URL: {}", ::curl_url_strerror(code));
+  }
+  if (get_part(CURLUPART_USER) || get_part(CURLUPART_PASSWORD)) {
+    return make_input_error("a URL must not have a user or a password: put them in a file");
+  }
+  if (const auto scheme = get_part(CURLUPART_SCHEME); scheme != "http" && scheme != "https") {
+    return make_input_error("a URL must start with http:// or https://");
+  }
+  return {};
+}
+
+std::string escape_url_text(std::string_view text) {
+  if (text.empty()) {
+    return "";
+  }
+  const std::unique_ptr<char, void (*)(void*)> escaped(
+      ::curl_easy_escape(nullptr, text.data(), static_cast<int>(text.size())), ::curl_free);
+  if (!escaped) {
+    throw std::bad_alloc();
+  }
+  return escaped.get();
+}
+
+Result<std::unique_ptr<HttpClient>> HttpClient::create(const HttpCredentials& credentials,
+                                                       std::size_t max_active_count,
+                                                       std::size_t max_idle_connection_count) {
+  static const CURLcode kInitialization = ::curl_global_init(CURL_GLOBAL_DEFAULT);
+  if (kInitialization != CURLE_OK) {
+    return make_failure("cannot initialize libcurl: {}", ::curl_easy_strerror(kInitialization));
+  }
+  CURLEW_ASSIGN_OR_RETURN(LoadedCredentials loaded, load_credentials(credentials));
+  return std::make_unique<CurlClient>(std::move(loaded), std::max<std::size_t>(max_active_count, 1),
+                                      max_idle_connection_count);
+}
+
+std::vector<Result<HttpResponse>> HttpClient::run_requests(std::vector<HttpRequest> requests) {
+  std::vector<Result<HttpResponse>> responses(requests.size());
+  const auto latch = std::make_shared<std::latch>(static_cast<std::ptrdiff_t>(requests.size()));
+  for (std::size_t index = 0; index < requests.size(); ++index) {
+    start_request(std::move(requests[index]),
+                  [latch, &target = responses[index]](Result<HttpResponse> response) {
+                    target = std::move(response);
+                    latch->count_down();
+                  });
+  }
+  latch->wait();
+  return responses;
+}
+
+}  // namespace curlew

@@ -1,0 +1,172 @@
+#include "platform/http/http_transfer.h"
+
+#include <unistd.h>
+
+#include <cstring>
+#include <utility>
+
+#include "common/text.h"
+
+namespace curlew {
+namespace {
+
+constexpr int kPartialContent = 206;
+/// For the error page of a range request, which is read so that the connection can be reused.
+constexpr std::size_t kMaxErrorBodySize = 4096;
+
+Result<std::string> read_secret(const std::filesystem::path& path) {
+  constexpr std::size_t kMaxSize = 65536;
+  if (path.empty()) {
+    return "";
+  }
+  CURLEW_ASSIGN_OR_RETURN(const std::string text, read_text_file(path, kMaxSize));
+  const std::vector<std::string_view> lines = split_lines(text);
+  if (lines.empty() || lines[0].empty() ||
+      !trim_whitespace(std::string_view(text).substr(lines[0].size())).empty()) {
+    return make_input_error("{}: the file must have exactly one line", path.string());
+  }
+  return std::string(lines[0]);
+}
+
+}  // namespace
+
+Result<LoadedCredentials> load_credentials(const HttpCredentials& credentials) {
+  for (const auto& path :
+       {credentials.ca_path, credentials.certificate_path, credentials.key_path}) {
+    if (!path.empty() && ::access(path.c_str(), R_OK) != 0) {
+      return make_read_error(path.string());
+    }
+  }
+  LoadedCredentials loaded{credentials};
+  CURLEW_ASSIGN_OR_RETURN(loaded.user_and_password, read_secret(credentials.password_path));
+  CURLEW_ASSIGN_OR_RETURN(loaded.token, read_secret(credentials.token_path));
+  loaded.token = std::string(trim_whitespace(loaded.token));
+  if (!loaded.user_and_password.empty() &&
+      loaded.user_and_password.find(':') == std::string::npos) {
+    return make_input_error("{}: expected USER:PASSWORD", credentials.password_path.string());
+  }
+  return loaded;
+}
+
+HttpTransfer::HttpTransfer(const LoadedCredentials& credentials)
+    : handle_(::curl_easy_init(), ::curl_easy_cleanup) {
+  if (!handle_) {
+    throw std::bad_alloc();
+  }
+  CURL* const handle = get_handle();
+  ::curl_easy_setopt(handle, CURLOPT_PRIVATE, this);
+  ::curl_easy_setopt(handle, CURLOPT_WRITEDATA, this);
+  ::curl_easy_setopt(handle, CURLOPT_WRITEFUNCTION, receive_body);
+  ::curl_easy_setopt(handle, CURLOPT_ERRORBUFFER, error_text_.data());
+  ::curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
+  ::curl_easy_setopt(handle, CURLOPT_PROTOCOLS_STR, "http,https");
+  ::curl_easy_setopt(handle, CURLOPT_HTTP_VERSION, long{CURL_HTTP_VERSION_1_1});
+  // The environment must not redirect credentials to a proxy.
+  ::curl_easy_setopt(handle, CURLOPT_PROXY, "");
+  // libcurl scans its whole cache of names after each request, and only a connection needs one.
+  ::curl_easy_setopt(handle, CURLOPT_DNS_CACHE_TIMEOUT, 0L);
+  // A timeout otherwise blocks the thread until a running lookup returns.
+  ::curl_easy_setopt(handle, CURLOPT_QUICK_EXIT, 1L);
+  const auto set_text = [handle](CURLoption option, const std::string& text) {
+    if (!text.empty()) {
+      ::curl_easy_setopt(handle, option, text.c_str());
+    }
+  };
+  if (!credentials.paths.ca_path.empty()) {
+    ::curl_easy_setopt(handle, CURLOPT_CAPATH, static_cast<const char*>(nullptr));
+  }
+  set_text(CURLOPT_CAINFO, credentials.paths.ca_path);
+  set_text(CURLOPT_SSLCERT, credentials.paths.certificate_path);
+  set_text(CURLOPT_SSLKEY, credentials.paths.key_path);
+  set_text(CURLOPT_USERPWD, credentials.user_and_password);
+  set_text(CURLOPT_XOAUTH2_BEARER, credentials.token);
+  if (!credentials.token.empty()) {
+    ::curl_easy_setopt(handle, CURLOPT_HTTPAUTH, CURLAUTH_BEARER);
+  }
+}
+
+HttpTransfer& HttpTransfer::find_by_handle(CURL* handle) {
+  void* self = nullptr;
+  ::curl_easy_getinfo(handle, CURLINFO_PRIVATE, &self);
+  return *static_cast<HttpTransfer*>(self);
+}
+
+void HttpTransfer::prepare_request(HttpRequest request, HttpClient::Callback callback) {
+  request_ = std::move(request);
+  callback_ = std::move(callback);
+  range_size_ = 0;
+  is_too_long_ = false;
+  error_text_[0] = '\0';
+  CURL* const handle = get_handle();
+  ::curl_easy_setopt(handle, CURLOPT_URL, request_.url.c_str());
+  if (request_.form_body) {
+    ::curl_easy_setopt(handle, CURLOPT_POSTFIELDS, request_.form_body->c_str());
+  } else {
+    ::curl_easy_setopt(handle, CURLOPT_HTTPGET, 1L);
+  }
+  ::curl_easy_setopt(handle, CURLOPT_ACCEPT_ENCODING,
+                     request_.accepts_compression ? "gzip" : nullptr);
+  std::string range;
+  if (!request_.range_destination.empty()) {
+    range = fmt::format("{}-{}", request_.range_offset,
+                        request_.range_offset + request_.range_destination.size() - 1);
+    request_.max_body_size = kMaxErrorBodySize;
+  }
+  ::curl_easy_setopt(handle, CURLOPT_RANGE, range.empty() ? nullptr : range.c_str());
+}
+
+int HttpTransfer::get_status() const {
+  long status = 0;
+  ::curl_easy_getinfo(get_handle(), CURLINFO_RESPONSE_CODE, &status);
+  return static_cast<int>(status);
+}
+
+std::size_t HttpTransfer::receive_body(char* data, std::size_t /*unit_size*/, std::size_t size,
+                                       void* self) {
+  auto& transfer = *static_cast<HttpTransfer*>(self);
+  transfer.is_too_long_ = !transfer.append_body({data, size});
+  return transfer.is_too_long_ ? 0 : size;
+}
+
+bool HttpTransfer::append_body(std::string_view data) {
+  const std::span<std::byte> destination = request_.range_destination.subspan(range_size_);
+  if (range_size_ > 0 || (!destination.empty() && get_status() == kPartialContent)) {
+    if (data.size() > destination.size()) {
+      return false;
+    }
+    std::memcpy(destination.data(), data.data(), data.size());
+    range_size_ += data.size();
+    return true;
+  }
+  if (data.size() > request_.max_body_size - body_.size()) {
+    return false;
+  }
+  body_ += data;
+  return true;
+}
+
+Result<HttpResponse> HttpTransfer::make_response(CURLcode code) {
+  HttpResponse response{get_status(), std::exchange(body_, {})};
+  const std::size_t expected_size = request_.range_destination.size();
+  if (code != CURLE_OK && !is_too_long_) {
+    return make_failure("{}",
+                        error_text_[0] != '\0' ? error_text_.data() : ::curl_easy_strerror(code));
+  }
+  if (expected_size == 0) {
+    if (is_too_long_) {
+      return make_failure("the response exceeds {} bytes", request_.max_body_size);
+    }
+    return response;
+  }
+  if (response.status / 100 == 2 && (is_too_long_ || range_size_ != expected_size)) {
+    return make_failure("the response with status {} is not the {} bytes from offset {}",
+                        response.status, expected_size, request_.range_offset);
+  }
+  return HttpResponse{response.status};
+}
+
+void HttpTransfer::finish_request(CURLcode code) {
+  std::exchange(callback_, {})(make_response(code));
+}
+
+}  // namespace curlew
