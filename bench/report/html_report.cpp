@@ -116,6 +116,18 @@ Json tabulate_servers(const Score& score) {
                     rows);
 }
 
+Json list_bound_terms(const Score& score) {
+  Json terms = Json::array();
+  for (std::size_t index = 0; score.bound_terms_us && index < kBoundTermCount; ++index) {
+    const double size_us = score.bound_terms_us->at(index);
+    terms.push_back({{"label", kBoundTermDescriptions.at(index).label},
+                     {"definition", kBoundTermDescriptions.at(index).definition},
+                     {"size_us", size_us},
+                     {"text", format_figure(size_us)}});
+  }
+  return terms;
+}
+
 Json convert_run(const ScoredRun& scored_run) {
   const Score& score = scored_run.score;
   Json run{{"id", score.storage.run_id},
@@ -125,6 +137,8 @@ Json convert_run(const ScoredRun& scored_run) {
            {"estimator", score.run.estimator},
            {"settings", format_run_settings(score.run)},
            {"verdict", get_verdict_name(score.verdict)},
+           {"goal", {{"status", get_goal_label(score)}, {"text", describe_goal(score)}}},
+           {"bound_terms", list_bound_terms(score)},
            {"defects", list_run_defects(score)},
            {"figures", convert_figures(score)},
            {"sites", tabulate_sites(score)},

@@ -168,6 +168,15 @@ std::vector<ScoreFigure> list_figures(const Score& score) {
       {"Exchanges", describe_count(score.exchange_count),
        "Completed requests of hosts to time servers."},
       {"Wall time, s", describe_number(wall_time_s, format_figure), "Real duration of the run."}};
+  auto position = std::ranges::find(figures, "Fleet spread, us", &ScoreFigure::label);
+  for (std::size_t index = 0; index < kBoundTermCount; ++index) {
+    const BoundTermDescription& term = kBoundTermDescriptions.at(index);
+    const auto size_us =
+        score.bound_terms_us ? std::optional{score.bound_terms_us->at(index)} : std::nullopt;
+    position = std::next(figures.insert(
+        position, {fmt::format("Mean bound: {}, us", term.label),
+                   describe_number(size_us, format_figure), std::string(term.definition)}));
+  }
   for (const auto& [kind, alarm_count] : score.alarms) {
     figures.push_back({"Alarms: " + replace_underscores(kind), describe_count(alarm_count),
                        "How often a host raised this alarm."});

@@ -5,6 +5,7 @@
 
 #include "bench/score/promises.h"
 #include "bench/score/queue_summary.h"
+#include "bench/score/score_limits.h"
 #include "bench/score/statistics.h"
 
 namespace curlew {
@@ -233,12 +234,24 @@ Score compute_score(const RunDescription& run, const Tally& tally, const Storage
   copy_named_values(data.sum_metrics, score.metrics);
   copy_named_values(data.max_metrics, score.metrics);
   copy_named_values(data.min_metrics, score.metrics);
+  score.bound_terms_us = extract_bound_terms(score.metrics);
   for (const auto& [reason, report_count] : data.invalid_reasons) {
     score.invalid_reasons.push_back(reason);
   }
   score.promises = evaluate_promises(data, storage);
   score.verdict = decide_verdict(score);
   return score;
+}
+
+std::optional<bool> is_goal_met(const ProbeSummary& probes) {
+  if (probes.proved_within_target) {
+    return *probes.proved_within_target >= score_limits::kGoalShare;
+  }
+  // A tally of version 1 has only this upper limit of the proved share.
+  if (probes.bound_within_target.value_or(1) < score_limits::kGoalShare) {
+    return false;
+  }
+  return std::nullopt;
 }
 
 int get_exit_code(const Score& score) { return score.verdict == RunVerdict::kPassed ? 0 : 1; }

@@ -9,6 +9,7 @@
 #include <string_view>
 #include <vector>
 
+#include "bench/score/bound_terms.h"
 #include "bench/score/run_description.h"
 #include "bench/score/tally.h"
 
@@ -123,6 +124,7 @@ struct Score {
   Share worst_host_rate_coverage;
   Share worst_host_wide_coverage;
   Share worst_host_refined_coverage;
+  std::optional<MeanBoundTerms> bound_terms_us;
   Quantiles fleet_spread_us;
   std::int64_t backward_step_count = 0;
   std::int64_t oversized_bound_count = 0;
@@ -156,6 +158,10 @@ struct ScoredRun {
 
 /// Returns 0 if the run is complete and valid, has answers and broke no promise, and 1 otherwise.
 [[nodiscard]] int get_exit_code(const Score& score);
+
+/// Whether 99% of the probes had a proved bound of 50 us. Empty if the run does not show it. The
+/// goal is no promise, and does not affect the verdict.
+[[nodiscard]] std::optional<bool> is_goal_met(const ProbeSummary& probes);
 
 /// Returns the hosts that have a scored probe, in index order.
 [[nodiscard]] std::vector<HostSummary> summarize_hosts(const Tally& tally);

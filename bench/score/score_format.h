@@ -29,6 +29,12 @@ namespace curlew {
 /// Returns "held", "broken" or "not exercised".
 [[nodiscard]] std::string format_status_label(PromiseStatus status);
 
+/// Returns "met", "missed" or "unknown".
+[[nodiscard]] std::string_view get_goal_label(const Score& score);
+
+/// Returns sentences that say whether the 50 us goal is met.
+[[nodiscard]] std::string describe_goal(const Score& score);
+
 /// Returns what is missing from the run and what makes it invalid, one line each.
 [[nodiscard]] std::vector<std::string> list_run_defects(const Score& score);
 

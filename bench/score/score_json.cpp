@@ -1,4 +1,5 @@
 
+#include "bench/score/bound_terms_json.h"
 #include "bench/score/score_format.h"
 #include "common/json.h"
 #include "common/time_text.h"
@@ -119,6 +120,7 @@ Json convert_score(const Score& score) {
       {"duration_s", convert_seconds(score.run.duration)},
       {"warmup_s", convert_seconds(score.run.warmup)},
       {"verdict", get_verdict_name(score.verdict)},
+      {"goal_met", is_goal_met(score.fleet)},
       {"promises", convert_promises(
                        score, [](const auto& promise) { return get_status_name(promise.status); })},
       {"promise_evidence",
@@ -134,6 +136,7 @@ Json convert_score(const Score& score) {
                      {"worst_host_rate_coverage", score.worst_host_rate_coverage},
                      {"worst_host_wide_coverage", score.worst_host_wide_coverage},
                      {"worst_host_refined_coverage", score.worst_host_refined_coverage},
+                     {"bound_terms_us", convert_bound_terms(score.bound_terms_us)},
                      {"fleet_spread_us", convert_quantiles(score.fleet_spread_us)},
                      {"backward_step_count", score.backward_step_count},
                      {"oversized_bound_count", score.oversized_bound_count},

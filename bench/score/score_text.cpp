@@ -5,6 +5,7 @@
 
 #include "bench/score/figures.h"
 #include "bench/score/score_format.h"
+#include "bench/score/score_limits.h"
 #include "common/duration_text.h"
 #include "common/number_text.h"
 #include "common/text_table.h"
@@ -55,6 +56,32 @@ std::string format_run_settings(const RunDescription& run) {
                      format_duration(run.duration - run.warmup), warmup, run.seed);
 }
 
+std::string_view get_goal_label(const Score& score) {
+  const std::optional<bool> is_met = is_goal_met(score.fleet);
+  if (!is_met) {
+    return "unknown";
+  }
+  return *is_met ? "met" : "missed";
+}
+
+std::string describe_goal(const Score& score) {
+  const ProbeSummary& fleet = score.fleet;
+  const std::optional<bool> is_met = is_goal_met(fleet);
+  if (!is_met) {
+    return "50 us goal unknown: the run did not record which bounds were proved.";
+  }
+  std::string text = fmt::format(
+      "50 us goal {}: {} of the requests had a {}bound within 50 us, and the goal is {}.",
+      get_goal_label(score),
+      format_share(fleet.proved_within_target ? fleet.proved_within_target
+                                              : fleet.bound_within_target),
+      fleet.proved_within_target ? "proved " : "", format_share(score_limits::kGoalShare));
+  if (!*is_met) {
+    text += " To rank the changes that would help, run curlew-bench advise on the scenario.";
+  }
+  return text;
+}
+
 std::vector<std::string> list_run_defects(const Score& score) {
   std::vector<std::string> defects;
   defects.reserve(score.storage.missing.size() + score.invalid_reasons.size());
@@ -86,6 +113,7 @@ std::string format_score_text(const Score& score) {
   for (const std::string& defect : list_run_defects(score)) {
     verdict.push_back({defect});
   }
+  verdict.push_back({describe_goal(score)});
   verdict.push_back({fmt::format("Verdict: {}", get_verdict_name(score.verdict))});
   return fmt::format("{}\n{}\n{}\n{}", format_table(heading),
                      format_table(tabulate_figures({&score, 1})), format_table(promises),
@@ -108,6 +136,7 @@ std::string format_score_comparison(std::span<const Score> scores) {
     append_row(fmt::format("Promise {}, {}", index + 1, scores[0].promises[index].name),
                [index](const Score& score) { return format_status(score.promises[index].status); });
   }
+  append_row("50 us goal", get_goal_label);
   append_row("Verdict", [](const Score& score) { return get_verdict_name(score.verdict); });
 
   std::vector<Row> defects;
@@ -121,12 +150,12 @@ std::string format_score_comparison(std::span<const Score> scores) {
 
 std::string format_score_list_text(std::span<const Score> scores) {
   std::vector<Row> rows{
-      {"Run", "Scenario", "Mode", "Estimator", "Hosts", "Seed", "Within 50 us", "Verdict"}};
+      {"Run", "Scenario", "Mode", "Estimator", "Hosts", "Seed", "Within 50 us", "50 us goal", "Verdict"}};
   for (const Score& score : scores) {
     const RunDescription& run = score.run;
     rows.push_back({score.storage.run_id, run.scenario_name, run.mode, run.estimator,
                     format_count(count_hosts(run)), std::to_string(run.seed),
-                    format_share(score.fleet.within_target),
+                    format_share(score.fleet.within_target), std::string(get_goal_label(score)),
                     std::string(get_verdict_name(score.verdict))});
   }
   return format_table(rows);

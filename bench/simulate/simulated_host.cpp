@@ -4,6 +4,7 @@
 #include <chrono>
 #include <functional>
 
+#include "bench/simulate/bound_sampler.h"
 #include "bench/simulate/scenario_description.h"
 #include "client/page_reader.h"
 #include "client/page_writer.h"
@@ -386,6 +387,12 @@ void SimulatedHost::take_probe(bool is_scored) {
     probe.estimate = observe_estimate(find_recorded_time(page_, now_counter_));
   }
   scorer_.record_probe(probe, *tally_);
+  if (probe.answer && is_bound_sampled(scenario_, host_index_, now_) &&
+      condition_.is_daemon_running()) {
+    if (const auto terms = split_answer_bound(reading, daemon_->host.get_status(now_counter_))) {
+      record_bound_terms(*terms, *tally_);
+    }
+  }
   if (observer_ != nullptr) {
     observer_->handle_probe(probe, reading);
   }

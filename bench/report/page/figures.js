@@ -5,7 +5,7 @@ const QUANTILE_NAMES = ["p50", "p99", "p99.9", "max"];
 const HEADLINE_LABELS = [
   "Within 50 us",
   "Recorded within 50 us",
-  "Bound within 50 us",
+  "Proved within 50 us",
   "Refined within 50 us",
   "Answered",
   "Coverage, worst host",

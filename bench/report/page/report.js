@@ -68,6 +68,40 @@ function createFailingHosts(run) {
   return [details];
 }
 
+/** A run that keeps its promises and misses the goal must not look like a success. */
+function createVerdictBadge(run) {
+  const badge = createBadge(run.verdict);
+  badge.classList.toggle("neutral", run.verdict === "passed" && run.goal.status === "missed");
+  return badge;
+}
+
+function createBoundTerms(run) {
+  const heading = createElement("h2", "What the bound consists of");
+  if (run.bound_terms.length === 0) {
+    const reason = "This run has no terms. Only simulate records them, for Curlew's answers.";
+    return [heading, createElement("p.note", reason)];
+  }
+  const totalUs = run.bound_terms.reduce((sum, term) => sum + term.size_us, 0);
+  const createRow = (term) => {
+    const percentage = (100 * term.size_us) / totalUs;
+    const bar = createElement("div.term-bar");
+    bar.style.width = `${percentage}%`;
+    return createElement(
+      "div.bound-term",
+      createElement("strong", term.label),
+      createElement("span", `${term.text} us (${percentage.toFixed(0)}%)`),
+      createElement("div.term-track", bar),
+      createElement("small", term.definition),
+    );
+  };
+  const summary = `The terms add up to the mean bound of sampled answers, ${totalUs.toFixed(1)} us.`;
+  return [
+    heading,
+    createElement("p.note", summary),
+    createElement("div.card", run.bound_terms.map(createRow)),
+  ];
+}
+
 function createRunSummary(run) {
   const promiseRows = run.promises.map((promise, index) => [
     PROMISE_TITLES[index],
@@ -78,9 +112,16 @@ function createRunSummary(run) {
     promise.evidence,
   ]);
   return [
-    createElement("h1", `${run.scenario} · ${run.estimator}`, createBadge(run.verdict)),
+    createElement(
+      "h1",
+      `${run.scenario} · ${run.estimator} `,
+      createVerdictBadge(run),
+      " ",
+      createElement(`span.badge.${run.goal.status}`, `50 us goal ${run.goal.status}`),
+    ),
     createElement("p.note", `${run.settings} · run ${run.id}`),
     ...run.defects.map((defect) => createElement("p.defect", defect)),
+    createElement(run.goal.status === "missed" ? "p.missed-goal" : "p.note", run.goal.text),
     createHeadlines(run),
     createTable("promises.prose", ["Promise", "Verdict", "Evidence"], promiseRows),
   ];
@@ -112,6 +153,7 @@ function createRunView(run, charts) {
   ]);
   return [
     ...createRunSummary(run),
+    ...createBoundTerms(run),
     createElement("h2", "Fleet over time"),
     createChartHelp(),
     createGrid(createChart("Error and bound, us", errorLines, { isLarge: true, hasTarget: true })),
@@ -172,7 +214,8 @@ function createComparisonView(charts) {
   };
   const createRow = (label, createCell) => [label, ...runs.map(createCell)];
   const summaryRows = [
-    createRow("Verdict", (run) => createBadge(run.verdict)),
+    createRow("Verdict", createVerdictBadge),
+    createRow("50 us goal", (run) => createBadge(run.goal.status)),
     ...compareFigures(runs, HEADLINE_LABELS),
     ...PROMISE_TITLES.map((title, index) =>
       createRow(title, (run) => createBadge(run.promises[index].status)),

@@ -22,13 +22,6 @@ constexpr Duration kMaxHostLatency = std::chrono::microseconds{75};
 /// Smaller queues are empty often enough for the lowest round trip to be that of the route.
 constexpr Duration kMinStandingQueue = std::chrono::microseconds{300};
 
-/// The parts of one server's half width, by cause.
-struct CauseSizes {
-  std::array<Duration, kBoundCauseCount> sizes{};
-
-  Duration& operator[](BoundCause cause) { return sizes.at(static_cast<std::size_t>(cause)); }
-};
-
 /// Removes up to `limit` from `remainder`, and returns the removed amount.
 Duration take_part(Duration& remainder, Duration limit) {
   const Duration part = std::max(std::min(remainder, limit), Duration::zero());
@@ -45,40 +38,6 @@ Duration find_common_delay(std::span<const PathDescription> paths) {
     }
   }
   return delay;
-}
-
-CauseSizes split_half_width(const PathDescription& path, std::span<const PathDescription> paths) {
-  using enum BoundCause;
-  CauseSizes sizes;
-  const Duration server_error = path.root_distance.value_or(Duration::zero());
-  sizes[kServerError] = server_error;
-
-  const Duration queueing = path.forward_queueing + path.reverse_queueing;
-  Duration delay = path.get_undeclared_delay();
-  // Behind a deep queue, even the lowest round trip has waited. A longer route adds no variation.
-  const bool has_standing_queue = queueing >= std::max(delay / 2, kMinStandingQueue);
-  if (has_standing_queue) {
-    delay = Duration::zero();
-  }
-  Duration variable_part = path.half_width.value_or(Duration::zero()) - delay - server_error;
-
-  sizes[kLongerRoute] = take_part(delay, path.route_increase / 2);
-  if (const Duration common_delay = find_common_delay(paths); common_delay <= kMaxHostLatency) {
-    sizes[kHostLatency] = take_part(delay, common_delay);
-  }
-  if (path.is_declared()) {
-    // A survey leaves the errors of two servers undeclared, and its slack.
-    sizes[kServerError] += take_part(delay, 2 * server_error);
-    sizes[kDistance] += take_part(
-        delay, (path.min_delays.forward + path.min_delays.reverse) / 2 / kDeclarationSlackDivisor);
-  }
-  sizes[path.is_declared() && !path.is_surveyed ? kLongerRoute : kDistance] += delay;
-
-  // Queues also make good exchanges rare, so the drift since the last one counts toward them.
-  sizes[path.forward_queueing >= path.reverse_queueing ? kForwardQueue : kReverseQueue] =
-      take_part(variable_part, has_standing_queue ? variable_part : queueing / 2);
-  sizes[kDrift] = std::max(variable_part, Duration::zero());
-  return sizes;
 }
 
 std::string format_microseconds(Duration duration) {
@@ -139,6 +98,40 @@ std::pair<std::string, std::string> explain_cause(BoundCause cause, Duration siz
 
 std::string_view get_name(BoundCause cause) {
   return kCauseNames.at(static_cast<std::size_t>(cause));
+}
+
+CauseSizes split_half_width(const PathDescription& path, std::span<const PathDescription> paths) {
+  using enum BoundCause;
+  CauseSizes sizes;
+  const Duration server_error = path.root_distance.value_or(Duration::zero());
+  sizes[kServerError] = server_error;
+
+  const Duration queueing = path.forward_queueing + path.reverse_queueing;
+  Duration delay = path.get_undeclared_delay();
+  // Behind a deep queue, even the lowest round trip has waited. A longer route adds no variation.
+  const bool has_standing_queue = queueing >= std::max(delay / 2, kMinStandingQueue);
+  if (has_standing_queue) {
+    delay = Duration::zero();
+  }
+  Duration variable_part = path.half_width.value_or(Duration::zero()) - delay - server_error;
+
+  sizes[kLongerRoute] = take_part(delay, path.route_increase / 2);
+  if (const Duration common_delay = find_common_delay(paths); common_delay <= kMaxHostLatency) {
+    sizes[kHostLatency] = take_part(delay, common_delay);
+  }
+  if (path.is_declared()) {
+    // A survey leaves the errors of two servers undeclared, and its slack.
+    sizes[kServerError] += take_part(delay, 2 * server_error);
+    sizes[kDistance] += take_part(
+        delay, (path.min_delays.forward + path.min_delays.reverse) / 2 / kDeclarationSlackDivisor);
+  }
+  sizes[path.is_declared() && !path.is_surveyed ? kLongerRoute : kDistance] += delay;
+
+  // Queues also make good exchanges rare, so the drift since the last one counts toward them.
+  sizes[path.forward_queueing >= path.reverse_queueing ? kForwardQueue : kReverseQueue] =
+      take_part(variable_part, has_standing_queue ? variable_part : queueing / 2);
+  sizes[kDrift] = std::max(variable_part, Duration::zero());
+  return sizes;
 }
 
 std::optional<BoundDiagnosis> diagnose_bound(const std::vector<PathDescription>& paths,

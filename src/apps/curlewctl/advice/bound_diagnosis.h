@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <optional>
@@ -25,6 +26,17 @@ inline constexpr std::size_t kBoundCauseCount = 7;
 
 /// Returns a snake_case identifier, such as "forward_queue".
 [[nodiscard]] std::string_view get_name(BoundCause cause);
+
+/// The parts of one server's half width, by cause.
+struct CauseSizes {
+  std::array<Duration, kBoundCauseCount> sizes{};
+
+  Duration& operator[](BoundCause cause) { return sizes.at(static_cast<std::size_t>(cause)); }
+};
+
+/// Divides the half width of `path`, a measured element of `paths`, among the causes.
+[[nodiscard]] CauseSizes split_half_width(const PathDescription& path,
+                                          std::span<const PathDescription> paths);
 
 /// The largest part of a bound.
 struct BoundDiagnosis {
