@@ -24,7 +24,7 @@ inline constexpr auto kBoundTermDescriptions = std::to_array<BoundTermDescriptio
     {"path_delay", "path delay",
      "Half of the deciding server's lowest round trip, with the host's latency, less the declared "
      "delay."},
-    {"queueing", "queueing", "What queues add to that path."},
+    {"queueing", "queueing", "How much longer than that the deciding exchanges took."},
     {"server_error", "server error", "The error that the deciding server advertises."},
     {"drift", "drift", "How far the counter may have drifted since the deciding exchanges."},
     {"margins", "margins",

@@ -149,8 +149,8 @@ std::string format_score_comparison(std::span<const Score> scores) {
 }
 
 std::string format_score_list_text(std::span<const Score> scores) {
-  std::vector<Row> rows{
-      {"Run", "Scenario", "Mode", "Estimator", "Hosts", "Seed", "Within 50 us", "50 us goal", "Verdict"}};
+  std::vector<Row> rows{{"Run", "Scenario", "Mode", "Estimator", "Hosts", "Seed", "Within 50 us",
+                         "50 us goal", "Verdict"}};
   for (const Score& score : scores) {
     const RunDescription& run = score.run;
     rows.push_back({score.storage.run_id, run.scenario_name, run.mode, run.estimator,

@@ -1,7 +1,6 @@
 #include "bench/simulate/bound_sampler.h"
 
 #include <algorithm>
-#include <numeric>
 
 #include "apps/curlewctl/advice/bound_diagnosis.h"
 
@@ -12,24 +11,28 @@ std::optional<AnswerBoundTerms> split_answer_bound(const Reading& reading,
   const std::vector<PathDescription> paths = describe_paths(status);
   const std::optional<PathDescription> path =
       find_deciding_path(paths, status.tolerated_liar_count);
-  if (!path) {
+  if (!path || !status.bound_terms) {
     return std::nullopt;
   }
+  // The estimator gives three terms. The diagnosis of the deciding path divides the first of them.
+  const BoundTerms& terms = *status.bound_terms;
   using enum BoundCause;
   CauseSizes sizes = split_half_width(*path, paths);
-  AnswerBoundTerms terms{sizes[kDistance] + sizes[kHostLatency] + sizes[kLongerRoute],
-                         sizes[kForwardQueue] + sizes[kReverseQueue], sizes[kServerError],
-                         sizes[kDrift]};
-  // The vote takes each end from its own server, so the interval can be narrower than this path's.
+  const Duration fixed_delay = sizes[kDistance] + sizes[kHostLatency] + sizes[kLongerRoute] +
+                               sizes[kServerError] - path->root_distance.value_or(Duration::zero());
+  const Duration shift_margin =
+      std::ranges::find(status.servers, path->name, &ServerStatus::name)->diagnostics.shift_margin;
+
+  // Route compensation makes the served interval narrower than these terms.
   const Duration half_width{(reading.latest_ns - reading.earliest_ns) / 2};
-  if (const Duration total = std::reduce(terms.begin(), terms.end()); total > half_width) {
-    const double scale = to_nanoseconds(half_width) / to_nanoseconds(total);
-    for (Duration& term : terms) {
-      term = Duration{static_cast<std::int64_t>(scale * to_nanoseconds(term))};
-    }
-  }
-  terms.back() = Duration(reading.get_bound_ns()) - std::reduce(terms.begin(), terms.end());
-  return terms;
+  Duration remainder = half_width;
+  const Duration server_error = take_part(remainder, terms.root_distance);
+  const Duration drift = take_part(remainder, terms.rate_uncertainty);
+  Duration path_part = take_part(remainder, terms.path);
+  const Duration path_delay = take_part(path_part, fixed_delay);
+  const Duration margins = take_part(path_part, shift_margin / 2) + remainder +
+                           Duration(reading.get_bound_ns()) - half_width;
+  return AnswerBoundTerms{path_delay, path_part, server_error, drift, margins};
 }
 
 }  // namespace curlew

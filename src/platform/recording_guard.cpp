@@ -108,6 +108,8 @@ bool is_earlier_output(OutputKind kind, std::string_view prefix,
     case OutputKind::kBenchReport:
       return prefix.starts_with("<!doctype html>") &&
              contains("<title>Curlew bench report</title>");
+    case OutputKind::kAdvisedScenario:
+      return prefix.starts_with(kAdvisedScenarioHeader);
     case OutputKind::kSwarmFile:
       return (prefix.starts_with("# ") && contains("\nname = \"swarm-")) ||
              prefix.starts_with("send_time_s,server_index,forward_us,reverse_us\n0.000,");

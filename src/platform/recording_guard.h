@@ -15,7 +15,10 @@ inline constexpr std::string_view kMergedRecordFields =
     "[('time_ns', '<i8'), ('earliest_ns', '<i8'), ('latest_ns', '<i8'), ('event_id', '<u8'), "
     "('source', '<u4'), ('uncertain', '|b1'), ('synchronized', '|b1'), ";
 
-enum class OutputKind { kMerge, kRestampedCapture, kBenchReport, kSwarmFile };
+/// The first line of a scenario that `curlew-bench advise` wrote.
+inline constexpr std::string_view kAdvisedScenarioHeader = "# Written by curlew-bench advise.";
+
+enum class OutputKind { kMerge, kRestampedCapture, kBenchReport, kSwarmFile, kAdvisedScenario };
 
 /// Returns an input error unless `path` is absent, empty or an earlier output of `kind`, which can
 /// be made again. An omitted output name, as in `-o *.stamps`, makes the first input the output.

@@ -5,6 +5,7 @@
 namespace curlew {
 
 // Each function adds one subcommand to `program` and is defined in <name>_command.cpp.
+void add_advise_command(Command& program);
 void add_compare_command(Command& program);
 void add_live_command(Command& program);
 void add_report_command(Command& program);

@@ -6,6 +6,7 @@ namespace {
 void define_program(Command& program) {
   // Subcommands appear in the help text in this order.
   add_simulate_command(program);
+  add_advise_command(program);
   add_live_command(program);
   add_compare_command(program);
   add_swarm_command(program);

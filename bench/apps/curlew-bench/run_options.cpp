@@ -42,11 +42,11 @@ void add_thread_option(Command& command, std::optional<std::size_t>& thread_coun
       .set_range(1, kMaxThreadCount);
 }
 
-Result<sim::Scenario> load_selected_scenario(const ScenarioOptions& options) {
+Result<sim::Scenario> apply_scenario_options(sim::Scenario scenario,
+                                             const ScenarioOptions& options) {
   if (options.seed && *options.seed < 0) {
     return make_input_error("--seed must not be negative, got {}", *options.seed);
   }
-  CURLEW_ASSIGN_OR_RETURN(sim::Scenario scenario, sim::load_scenario(options.path));
   if (options.seed) {
     scenario.seed = *options.seed;
   }
@@ -68,6 +68,11 @@ Result<sim::Scenario> load_selected_scenario(const ScenarioOptions& options) {
     scenario = sim::declare_min_delays(scenario, *options.declared_share);
   }
   return options.host_count ? sim::scale_scenario(scenario, *options.host_count) : scenario;
+}
+
+Result<sim::Scenario> load_selected_scenario(const ScenarioOptions& options) {
+  CURLEW_ASSIGN_OR_RETURN(sim::Scenario scenario, sim::load_scenario(options.path));
+  return apply_scenario_options(std::move(scenario), options);
 }
 
 int print_score(const Score& score, const ResultOptions& options) {

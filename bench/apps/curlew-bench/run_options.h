@@ -38,7 +38,11 @@ void add_result_options(Command& command, ResultOptions& options);
 /// Adds --threads.
 void add_thread_option(Command& command, std::optional<std::size_t>& thread_count);
 
-/// Loads the scenario, and applies --hosts, --seed, --declare and --route-floors.
+/// Applies --hosts, --duration, --seed, --declare and --route-floors.
+[[nodiscard]] Result<sim::Scenario> apply_scenario_options(sim::Scenario scenario,
+                                                           const ScenarioOptions& options);
+
+/// Loads the scenario, and applies those options.
 [[nodiscard]] Result<sim::Scenario> load_selected_scenario(const ScenarioOptions& options);
 
 /// Prints `score` on standard output, and returns the exit code.

@@ -22,13 +22,6 @@ constexpr Duration kMaxHostLatency = std::chrono::microseconds{75};
 /// Smaller queues are empty often enough for the lowest round trip to be that of the route.
 constexpr Duration kMinStandingQueue = std::chrono::microseconds{300};
 
-/// Removes up to `limit` from `remainder`, and returns the removed amount.
-Duration take_part(Duration& remainder, Duration limit) {
-  const Duration part = std::max(std::min(remainder, limit), Duration::zero());
-  remainder -= part;
-  return part;
-}
-
 /// Returns the undeclared one-way delay that all paths had before their route changes.
 Duration find_common_delay(std::span<const PathDescription> paths) {
   Duration delay = Duration::max();
@@ -98,6 +91,12 @@ std::pair<std::string, std::string> explain_cause(BoundCause cause, Duration siz
 
 std::string_view get_name(BoundCause cause) {
   return kCauseNames.at(static_cast<std::size_t>(cause));
+}
+
+Duration take_part(Duration& remainder, Duration limit) {
+  const Duration part = std::max(std::min(remainder, limit), Duration::zero());
+  remainder -= part;
+  return part;
 }
 
 CauseSizes split_half_width(const PathDescription& path, std::span<const PathDescription> paths) {

@@ -34,6 +34,9 @@ struct CauseSizes {
   Duration& operator[](BoundCause cause) { return sizes.at(static_cast<std::size_t>(cause)); }
 };
 
+/// Removes up to `limit` from `remainder`, and returns the removed amount.
+Duration take_part(Duration& remainder, Duration limit);
+
 /// Divides the half width of `path`, a measured element of `paths`, among the causes.
 [[nodiscard]] CauseSizes split_half_width(const PathDescription& path,
                                           std::span<const PathDescription> paths);

@@ -135,8 +135,10 @@ Duration subtract_slack(double delay_ns, const SurveySettings& settings) {
 std::vector<PathSurvey> summarize_paths(std::span<const SurveyExchange> exchanges,
                                         std::size_t server_count) {
   std::vector<PathSurvey> paths(server_count);
+  std::vector<std::vector<Duration>> round_trips(server_count);
   std::set<std::pair<std::size_t, std::uint32_t>> ports;
   for (const SurveyExchange& exchange : exchanges) {
+    round_trips[exchange.server_index].push_back(exchange.get_round_trip());
     PathSurvey& path = paths[exchange.server_index];
     if (path.exchange_count == 0) {
       path = {.min_round_trip = Duration::max(),
@@ -149,6 +151,13 @@ std::vector<PathSurvey> summarize_paths(std::span<const SurveyExchange> exchange
     path.min_round_trip = std::min(path.min_round_trip, exchange.get_round_trip());
     path.min_root_distance = std::min(path.min_root_distance, exchange.root_distance);
     path.is_relay = exchange.advertised_error && exchange.advertised_error->is_relay;
+  }
+  for (std::size_t index = 0; index < server_count; ++index) {
+    if (std::vector<Duration>& values = round_trips[index]; !values.empty()) {
+      const auto median = values.begin() + std::ssize(values) / 2;
+      std::ranges::nth_element(values, median);
+      paths[index].median_round_trip = *median;
+    }
   }
   return paths;
 }

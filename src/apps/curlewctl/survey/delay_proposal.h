@@ -36,6 +36,7 @@ struct PathSurvey {
   /// The source ports that got a reply.
   std::size_t port_count = 0;
   Duration min_round_trip{};
+  Duration median_round_trip{};
   Duration min_root_distance{};
   MinDelays proposed_delays;
   /// In each direction, a packet provably took at most this long, so a larger declaration is false.

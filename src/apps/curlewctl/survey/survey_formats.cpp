@@ -1,5 +1,6 @@
 #include "apps/curlewctl/survey/survey_formats.h"
 
+#include <algorithm>
 #include <cmath>
 
 #include "apps/curlewctl/advice/diagnosis_json.h"
@@ -168,28 +169,36 @@ std::string format_survey_toml(const DaemonConfig& config, const SurveyReport& r
 
 std::string format_survey_json(const DaemonConfig& config, const SurveyReport& report) {
   Json servers = Json::array();
+  const std::vector<std::size_t> vote_indexes = config.get_vote_indexes();
   for (std::size_t index = 0; index < report.paths.size(); ++index) {
     const PathSurvey& path = report.paths[index];
     const std::string& error = report.errors[index];
+    const MinDelays& configured = config.servers[index].min_delays;
     const auto to_json = [&](Duration value) {
       return error.empty() ? Json(value.count()) : Json();
     };
-    servers.push_back({{"name", config.servers[index].name},
-                       {"exchange_count", path.exchange_count},
-                       {"port_count", path.port_count},
-                       {"min_round_trip_ns", to_json(path.min_round_trip)},
-                       {"root_distance_ns", to_json(path.min_root_distance)},
-                       {"min_forward_delay_ns", to_json(report.min_delays[index].forward)},
-                       {"min_reverse_delay_ns", to_json(report.min_delays[index].reverse)},
-                       {"delays_are_assumed", report.are_delays_assumed[index]},
-                       {"healthy_state", config.servers[index].kind == SourceKind::kNtp
-                                             ? make_healthy_state_json(report.healthy_states[index])
-                                             : Json()},
-                       {"error", error.empty() ? Json() : Json(error)}});
+    servers.push_back(
+        {{"name", config.servers[index].name},
+         {"exchange_count", path.exchange_count},
+         {"port_count", path.port_count},
+         {"min_round_trip_ns", to_json(path.min_round_trip)},
+         {"median_round_trip_ns", to_json(path.median_round_trip)},
+         {"root_distance_ns", to_json(path.min_root_distance)},
+         {"min_forward_delay_ns", to_json(report.min_delays[index].forward)},
+         {"min_reverse_delay_ns", to_json(report.min_delays[index].reverse)},
+         {"delays_are_assumed", report.are_delays_assumed[index]},
+         {"configured_delay_ns", std::min(configured.forward, configured.reverse).count()},
+         {"vote_index", vote_indexes[index]},
+         {"healthy_state", config.servers[index].kind == SourceKind::kNtp
+                               ? make_healthy_state_json(report.healthy_states[index])
+                               : Json()},
+         {"error", error.empty() ? Json() : Json(error)}});
   }
   const std::optional<Duration>& median_bound = report.prediction.median_bound;
   return format_json(
       {{"servers", servers},
+       {"tolerated_liars", config.get_liar_count()},
+       {"hardware_timestamps", !config.nics.interface_names.empty()},
        {"assumptions", report.assumptions},
        {"predicted_share_within_target", report.prediction.share_within_target},
        {"predicted_median_bound_ns", median_bound ? Json(median_bound->count()) : Json()},

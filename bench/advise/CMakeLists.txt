@@ -1,0 +1,1 @@
+curlew_add_library(curlew_advise curlew_platform curlew_simulate nlohmann_json::nlohmann_json)
