@@ -18,6 +18,7 @@ class BatchQueue {
   [[nodiscard]] Result<> push_batch(EventBatch batch);
   /// The queue must not be empty.
   [[nodiscard]] Result<EventBatch> pop_batch();
+  [[nodiscard]] bool is_empty() const { return entries_.empty(); }
 
  private:
   struct SpilledBatch {

@@ -20,9 +20,8 @@ using stamp_format::DecodeStatus;
 using stamp_format::LocatedBlock;
 
 Result<stamp_format::Bytes> BlockCursor::read_range(std::uint64_t offset, std::size_t size) {
-  const std::uint64_t file_size = file_.get_size();
-  offset = std::min(offset, file_size);
-  size = std::min(size, file_size - offset);
+  offset = std::min(offset, end_offset_);
+  size = std::min(size, end_offset_ - offset);
   const std::uint64_t buffer_end = buffer_offset_ + buffer_.size();
   if (offset < buffer_offset_ || offset + size > buffer_end) {
     const std::size_t kept_size =
@@ -30,7 +29,7 @@ Result<stamp_format::Bytes> BlockCursor::read_range(std::uint64_t offset, std::s
     buffer_.erase(buffer_.begin(), buffer_.end() - static_cast<std::ptrdiff_t>(kept_size));
     buffer_offset_ = offset;
     buffer_.resize(
-        std::min(std::max(size + sizeof(BlockHeader), kMinBlockReadSize), file_size - offset));
+        std::min(std::max(size + sizeof(BlockHeader), kMinBlockReadSize), end_offset_ - offset));
     file_.seek_offset(offset + kept_size);
     if (const auto result = file_.read_objects(std::span(buffer_).subspan(kept_size)); !result) {
       buffer_.clear();
@@ -57,6 +56,15 @@ tl::unexpected<Error> BlockCursor::make_block_error(DecodeStatus status) const {
 }
 
 Result<std::optional<LocatedBlock>> BlockCursor::peek_block() {
+  if (ranges_ != nullptr && offset_ >= end_offset_) {
+    if (next_range_index_ == ranges_->size()) {
+      return std::nullopt;
+    }
+    const ByteRange range = (*ranges_)[next_range_index_++];
+    lacks_predecessor_ = range.begin_offset != offset_;
+    offset_ = range.begin_offset;
+    end_offset_ = range.end_offset;
+  }
   if (previous_.kind != stamp_format::BlockKind::kOrdinary) {
     if (offset_ < file_.get_size()) {
       return make_input_error("{}: byte {}: data follows the end record", file_.get_path(),
@@ -67,7 +75,7 @@ Result<std::optional<LocatedBlock>> BlockCursor::peek_block() {
   CURLEW_ASSIGN_OR_RETURN(const auto bytes, read_range(offset_, sizeof(BlockHeader)));
   LocatedBlock block{offset_};
   DecodeStatus status = decode_block_header(bytes, file_header_, offset_, block.header);
-  if (status == DecodeStatus::kOk && !follows_damage_) {
+  if (status == DecodeStatus::kOk && !lacks_predecessor_) {
     status = check_sequence(previous_, block.header);
   }
   if (status != DecodeStatus::kOk) {
@@ -109,7 +117,7 @@ Result<std::span<const stamp_format::RecordedEvent>> BlockCursor::decode_events(
 void BlockCursor::advance_past(const LocatedBlock& block) {
   offset_ = block.get_end_offset();
   previous_ = block.header;
-  follows_damage_ = false;
+  lacks_predecessor_ = false;
   if (previous_.kind != stamp_format::BlockKind::kOrdinary) {
     buffer_ = std::vector<std::byte>();
     open_block_ = {};
@@ -121,7 +129,7 @@ bool BlockCursor::skip_damage() {
   if (block) {
     offset_ = block->offset;
     previous_.kind = stamp_format::BlockKind::kOrdinary;
-    follows_damage_ = true;
+    lacks_predecessor_ = true;
   }
   return block.has_value();
 }

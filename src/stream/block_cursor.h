@@ -14,8 +14,14 @@ namespace curlew {
 class BlockCursor {
  public:
   /// `file` must outlive the cursor, which must be its only reader.
-  BlockCursor(InputFile& file, const stamp_format::FileHeader& header)
-      : file_(file), file_header_(header) {}
+  /// With `ranges`, which must also outlive it, it reads only their blocks, and the last one need
+  /// not end its file. None of them is empty.
+  BlockCursor(InputFile& file, const stamp_format::FileHeader& header,
+              const std::vector<ByteRange>* ranges = nullptr)
+      : file_(file),
+        file_header_(header),
+        ranges_(ranges),
+        end_offset_(ranges != nullptr ? 0 : file.get_size()) {}
 
   /// The result reads through this cursor, and treats a read error as damage.
   [[nodiscard]] stamp_format::BlockSearch make_search();
@@ -36,6 +42,7 @@ class BlockCursor {
 
   /// Returns those of the blocks before the cursor.
   [[nodiscard]] const stamp_format::FileTotals& get_totals() const { return previous_.totals; }
+  [[nodiscard]] std::uint64_t get_offset() const { return offset_; }
 
  private:
   /// Returns fewer bytes only at the end of the file.
@@ -44,10 +51,13 @@ class BlockCursor {
 
   InputFile& file_;
   stamp_format::FileHeader file_header_;
+  const std::vector<ByteRange>* ranges_;
+  std::size_t next_range_index_ = 0;
+  std::uint64_t end_offset_;  ///< Of the file or the current range.
   std::uint64_t offset_ = sizeof(stamp_format::FileHeader);
   stamp_format::BlockHeader previous_;
   stamp_format::OpenBlock open_block_;
-  bool follows_damage_ = false;
+  bool lacks_predecessor_ = false;
   std::vector<std::byte> buffer_;
   std::uint64_t buffer_offset_ = 0;
 };

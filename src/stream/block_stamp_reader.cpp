@@ -1,308 +1,277 @@
+#include "stream/block_stamp_reader.h"
+
 #include <fmt/format.h>
 
 #include <algorithm>
 
 #include "common/prefetch.h"
 #include "stamp_format/file_name.h"
-#include "stream/block_cursor.h"
-#include "stream/disorder_tracker.h"
 #include "stream/input_formats.h"
+#include "stream/slice_merge.h"
 
 namespace curlew {
-namespace {
 
 using stamp_format::EventKind;
 using stamp_format::FileHeader;
 using stamp_format::LocatedBlock;
 using stamp_format::RecordedEvent;
 
-/// Reads a stamp file of version 3.
-class BlockStampReader final : public StampReader {
- public:
-  BlockStampReader(InputFile file, const MergeOptions& options, const FileHeader& header,
-                   std::size_t event_id_column)
-      : StampReader(std::move(file), options),
-        header_(header),
-        cursor_(get_input(), header),
-        event_id_column_(event_id_column) {}
-
-  using StampReader::salvage_after;
-
-  Result<InputOrigin> read_origin() override {
-    const stamp_format::BlockHeader last = read_last_header();
-    totals_ = last.totals;
-    has_end_record_ = last.kind != stamp_format::BlockKind::kOrdinary;
-    SourceSummary& summary = get_summary();
-    summary.refused_event_count = totals_.refused_event_count;
-    if (summary.is_salvaged) {  // The file's header failed its check.
-      if (last.reference.has_value()) {
-        set_first_estimate(last.reference);
+void BlockStampReader::scan_blocks(const auto& visit_block) const {
+  InputFile file = get_file().reopen_input();
+  BlockCursor cursor(file, header_, get_ranges());
+  do {
+    while (const std::optional<LocatedBlock> block = cursor.peek_block().value_or(std::nullopt)) {
+      const auto events =
+          cursor.open_block(*block).and_then([&] { return cursor.decode_events(); });
+      if (!events) {
+        break;
       }
-      return infer_stamp_file_origin(summary.name);
+      if (!visit_block(*block, *events)) {
+        return;
+      }
     }
+  } while (get_options().salvages && cursor.skip_damage());
+}
+
+void BlockStampReader::set_totals(const stamp_format::FileTotals& totals) {
+  totals_ = totals;
+  SourceSummary& summary = get_summary();
+  summary.refused_event_count = totals.refused_event_count;
+  if (!summary.is_salvaged) {
     summary.host_name = header_.get_host_name();
     if (header_.boot_id != FileHeader{}.boot_id) {
       summary.boot_id = fmt::format("{:02x}", fmt::join(header_.boot_id, ""));
-      summary.page_id = summary.unmasked_page_id = totals_.clock_id;
+      summary.page_id = summary.unmasked_page_id = totals.clock_id;
     }
-    InputOrigin origin{summary.name};
-    origin.series_writer_key = fmt::format("{} writer {}", summary.boot_id, header_.writer_id);
-    origin.fingerprint = fmt::format("{} {}", origin.series_writer_key, header_.file_index);
-    origin.writer_key = header_.series_id != 0
-                            ? fmt::format("{} series {}", summary.host_name, header_.series_id)
-                            : origin.series_writer_key;
-    if (header_.file_number != FileHeader::kNoFileNumber) {
-      origin.file_number = header_.file_number;
-      if (const auto name = parse_rotated_path(strip_compression_extension(summary.name));
-          name && name->file_number == header_.file_number) {
-        origin.source = name->writer_path;
-      }
-    }
-    origin.is_series_continued = last.kind == stamp_format::BlockKind::kEndOfFile;
-    origin.first_estimate = last.reference;
-    return origin;
   }
+}
 
-  /// The file's totals omit the events without an estimate, so their effect on them is measured.
-  void set_first_estimate(const stamp_format::ReferencePoint& reference) override {
-    if (totals_.counter_event_count == 0) {
-      return;
+Result<InputOrigin> BlockStampReader::read_origin() {
+  const stamp_format::BlockHeader last = read_last_header();
+  set_totals(last.totals);
+  has_end_record_ = last.kind != stamp_format::BlockKind::kOrdinary;
+  const SourceSummary& summary = get_summary();
+  if (summary.is_salvaged) {  // The file's header failed its check.
+    if (last.reference.has_value()) {
+      set_first_estimate(last.reference);
     }
-    reference_ = reference;
-    DisorderTracker disorder;
-    has_unmeasured_events_ = true;
-    scan_blocks([&](const LocatedBlock& block, std::span<const RecordedEvent> events) {
-      for (const RecordedEvent& event : events) {
-        std::int64_t time_ns = event.stamp.time_ns;
-        if (!has_estimate(event.kind)) {
-          time_ns = reference.convert_counter(time_ns);
-          max_backdated_ns_ = std::max(max_backdated_ns_, time_ns);
-        }
-        disorder.add_time(time_ns);
+    return infer_stamp_file_origin(summary.name);
+  }
+  InputOrigin origin{summary.name};
+  origin.series_writer_key = fmt::format("{} writer {}", summary.boot_id, header_.writer_id);
+  origin.fingerprint = fmt::format("{} {}", origin.series_writer_key, header_.file_index);
+  origin.writer_key = header_.series_id != 0
+                          ? fmt::format("{} series {}", summary.host_name, header_.series_id)
+                          : origin.series_writer_key;
+  if (header_.file_number != FileHeader::kNoFileNumber) {
+    origin.file_number = header_.file_number;
+    if (const auto name = parse_rotated_path(strip_compression_extension(summary.name));
+        name && name->file_number == header_.file_number) {
+      origin.source = name->writer_path;
+    }
+  }
+  origin.is_series_continued = last.kind == stamp_format::BlockKind::kEndOfFile;
+  origin.first_estimate = last.reference;
+  return origin;
+}
+
+void BlockStampReader::measure_backdated_events(const stamp_format::ReferencePoint& reference,
+                                                std::int64_t max_earlier_time_ns) {
+  if (totals_.counter_event_count == 0) {
+    return;
+  }
+  reference_ = reference;
+  DisorderTracker disorder;
+  disorder.add_time(max_earlier_time_ns);
+  has_unmeasured_events_ = true;
+  scan_blocks([&](const LocatedBlock& block, std::span<const RecordedEvent> events) {
+    for (const RecordedEvent& event : events) {
+      std::int64_t time_ns = event.stamp.time_ns;
+      if (!has_estimate(event.kind)) {
+        time_ns = reference.convert_counter(time_ns);
+        max_backdated_ns_ = std::max(max_backdated_ns_, time_ns);
       }
-      has_unmeasured_events_ =
-          block.header.totals.counter_event_count < totals_.counter_event_count;
-      return has_unmeasured_events_ || block.header.totals.max_time_ns < max_backdated_ns_;
+      disorder.add_time(time_ns);
+    }
+    has_unmeasured_events_ = block.header.totals.counter_event_count < totals_.counter_event_count;
+    return has_unmeasured_events_ || block.header.totals.max_time_ns < max_backdated_ns_;
+  });
+  totals_.max_disorder_ns = std::max(totals_.max_disorder_ns, disorder.get_max_disorder_ns());
+}
+
+bool BlockStampReader::starts_without_time() const {
+  bool is_untimed = false;
+  if (has_untimed_events()) {
+    scan_blocks([&](const LocatedBlock& /*block*/, std::span<const RecordedEvent> events) {
+      is_untimed = !events.empty() && !has_estimate(events[0].kind);
+      return events.empty();
     });
-    totals_.max_disorder_ns = std::max(totals_.max_disorder_ns, disorder.get_max_disorder_ns());
   }
+  return is_untimed;
+}
 
-  [[nodiscard]] bool starts_without_time() const override {
-    bool is_untimed = false;
-    if (has_untimed_events()) {
-      scan_blocks([&](const LocatedBlock& /*block*/, std::span<const RecordedEvent> events) {
-        is_untimed = !events.empty() && !has_estimate(events[0].kind);
-        return events.empty();
-      });
-    }
-    return is_untimed;
+Result<std::optional<std::int64_t>> BlockStampReader::read_end_time_ns(FileEnd end) const {
+  if (totals_.max_time_ns == stamp_format::kNoTimeNs) {
+    return std::nullopt;
   }
-
-  [[nodiscard]] Result<std::optional<std::int64_t>> read_end_time_ns(FileEnd end) const override {
-    if (totals_.max_time_ns == stamp_format::kNoTimeNs) {
-      return std::nullopt;
-    }
-    std::int64_t time_ns = totals_.max_time_ns;
-    if (end == FileEnd::kFirst) {
-      scan_blocks([&](const LocatedBlock& /*block*/, std::span<const RecordedEvent> events) {
-        const auto first =
-            std::ranges::find_if(events, stamp_format::has_estimate, &RecordedEvent::kind);
-        time_ns = first != events.end() ? first->stamp.time_ns : time_ns;
-        return first == events.end();
-      });
-    }
-    return time_ns;
+  std::int64_t time_ns = totals_.max_time_ns;
+  if (end == FileEnd::kFirst) {
+    scan_blocks([&](const LocatedBlock& /*block*/, std::span<const RecordedEvent> events) {
+      const auto first =
+          std::ranges::find_if(events, stamp_format::has_estimate, &RecordedEvent::kind);
+      time_ns = first != events.end() ? first->stamp.time_ns : time_ns;
+      return first == events.end();
+    });
   }
+  return time_ns;
+}
 
-  Result<> seek_slice(std::uint64_t max_bound_ns) override {
-    if (has_unmeasured_events_) {
-      return {};
-    }
-    // No interval of an event that is further from the slice can overlap one in it.
-    const std::uint64_t margin_ns = max_bound_ns + totals_.max_distance_ns;
-    const TimeSlice& slice = get_options().slice;
-    stop_time_ns_ =
-        add_saturating(add_saturating(slice.last_ns, margin_ns), totals_.max_disorder_ns);
-    const std::int64_t begin_ns = subtract_saturating(slice.first_ns, margin_ns);
-    if (!get_file().is_seekable() || get_options().salvages ||
-        begin_ns <= std::max(max_backdated_ns_,
-                             has_untimed_events() ? get_initial_time_ns() : TimeSlice::kMinNs)) {
-      return {};
-    }
-    get_file().get_raw_input().disable_readahead();
-    is_prefetching_ = true;
-    const stamp_format::BlockSearch search = cursor_.make_search();
-    std::optional<LocatedBlock> skipped = search.find_last_block_before(begin_ns);
-    if (skipped && has_untimed_events()) {
-      // The last event before the slice decides on a warning.
-      skipped = search.bisect_blocks(
-          [count = skipped->header.totals.event_count](const LocatedBlock& block) {
-            return block.header.totals.event_count < count;
-          });
-    }
-    if (skipped) {
-      cursor_.advance_past(*skipped);
-      if (skipped->header.totals.max_time_ns != stamp_format::kNoTimeNs) {
-        set_initial_time_ns(skipped->header.totals.max_time_ns);
-        get_summary().slice_predecessor = SlicePredecessor::kTimed;
-      }
-    }
+Result<> BlockStampReader::seek_slice(std::uint64_t max_bound_ns) {
+  if (has_unmeasured_events_) {
     return {};
   }
-
-  Result<bool> read_events(EventBatch& batch, std::size_t byte_count) override {
-    while (batch.get_byte_count() < byte_count) {
-      Result<bool> has_more =
-          cursor_.has_unread_events()
-              ? append_events(batch,
-                              (byte_count - batch.get_byte_count() - 1) / sizeof(StampedEvent) + 1)
-              : open_next_block();
-      if (has_more == true) {
-        continue;
-      }
-      if (has_more || !get_options().salvages || !cursor_.skip_damage()) {
-        return has_more;
-      }
-      CURLEW_RETURN_IF_ERROR(salvage_after(has_more.error()));
+  // No interval of an event that is further from the slice can overlap one in it.
+  const std::uint64_t margin_ns = max_bound_ns + totals_.max_distance_ns;
+  const TimeSlice& slice = get_options().slice;
+  stop_time_ns_ = add_saturating(add_saturating(slice.last_ns, margin_ns), totals_.max_disorder_ns);
+  const std::int64_t begin_ns = subtract_saturating(slice.first_ns, margin_ns);
+  if (!get_file().is_seekable() || get_options().salvages ||
+      begin_ns <= std::max(max_backdated_ns_,
+                           has_untimed_events() ? get_initial_time_ns() : TimeSlice::kMinNs)) {
+    return {};
+  }
+  get_file().get_raw_input().disable_readahead();
+  is_prefetching_ = true;
+  const stamp_format::BlockSearch search = cursor_.make_search();
+  std::optional<LocatedBlock> skipped = search.find_last_block_before(begin_ns);
+  if (skipped && has_untimed_events()) {
+    // The last event before the slice decides on a warning.
+    skipped = search.bisect_blocks(
+        [count = skipped->header.totals.event_count](const LocatedBlock& block) {
+          return block.header.totals.event_count < count;
+        });
+  }
+  if (skipped) {
+    cursor_.advance_past(*skipped);
+    if (skipped->header.totals.max_time_ns != stamp_format::kNoTimeNs) {
+      set_initial_time_ns(skipped->header.totals.max_time_ns);
+      get_summary().slice_predecessor = SlicePredecessor::kTimed;
     }
+  }
+  return {};
+}
+
+Result<bool> BlockStampReader::read_events(EventBatch& batch, std::size_t byte_count) {
+  while (batch.get_byte_count() < byte_count) {
+    Result<bool> has_more =
+        cursor_.has_unread_events()
+            ? append_events(batch,
+                            (byte_count - batch.get_byte_count() - 1) / sizeof(StampedEvent) + 1)
+            : open_next_block();
+    if (has_more == true) {
+      continue;
+    }
+    if (has_more || !get_options().salvages || !cursor_.skip_damage()) {
+      return has_more;
+    }
+    CURLEW_RETURN_IF_ERROR(salvage_after(has_more.error()));
+  }
+  return true;
+}
+
+stamp_format::BlockHeader BlockStampReader::read_last_header() const {
+  stamp_format::BlockHeader last;
+  const std::string suffix = get_file().read_suffix(sizeof last).value_or("");
+  if (decode_block_header(as_bytes(std::span(suffix)), header_,
+                          get_file().get_size() - suffix.size(),
+                          last) == stamp_format::DecodeStatus::kOk &&
+      last.payload_size == 0) {
+    return last;
+  }
+  InputFile file = get_file().reopen_input();
+  return BlockCursor(file, header_).make_search().find_last_block().value_or(LocatedBlock{}).header;
+}
+
+bool BlockStampReader::follows_slice(const LocatedBlock& block) const {
+  return cursor_.get_totals().max_time_ns > stop_time_ns_ ||
+         (totals_.counter_event_count == 0 && block.header.event_count > 0 &&
+          block.header.min_time_ns > stop_time_ns_);
+}
+
+bool BlockStampReader::is_outside_margin(const stamp_format::BlockHeader& block) const {
+  const std::uint64_t margin_ns = get_slice_margin_ns(totals_);
+  const TimeSlice& slice = get_options().slice;
+  return totals_.counter_event_count == 0 &&
+         (block.totals.max_time_ns < subtract_saturating(slice.first_ns, margin_ns) ||
+          block.min_time_ns > add_saturating(slice.last_ns, margin_ns));
+}
+
+void BlockStampReader::prefetch_blocks(std::uint64_t offset) {
+  constexpr std::uint64_t kMinSize = std::uint64_t{32} << 10;
+  constexpr std::uint64_t kMaxSize = std::uint64_t{1} << 20;
+  if (is_prefetching_ && offset >= next_prefetch_offset_) {
+    prefetch_size_ = std::clamp(2 * prefetch_size_, kMinSize, kMaxSize);
+    next_prefetch_offset_ = offset + prefetch_size_ / 2;
+    get_file().get_raw_input().prefetch_bytes(offset, prefetch_size_);
+  }
+}
+
+Result<bool> BlockStampReader::open_next_block() {
+  CURLEW_ASSIGN_OR_RETURN(const std::optional<LocatedBlock> block, cursor_.peek_block());
+  if (!block || follows_slice(*block)) {
+    if (block && !has_end_record_) {
+      warn_of_unread_truncation();
+    }
+    return false;
+  }
+  if (ranges_ && block->header.totals.max_distance_ns > totals_.max_distance_ns) {
+    return make_input_error("{}: byte {}: the block exceeds the file's widest bound of {} ns",
+                            get_file().get_path(), block->offset, totals_.max_distance_ns);
+  }
+  if (ranges_ && is_outside_margin(block->header)) {
+    cursor_.advance_past(*block);
     return true;
   }
+  prefetch_blocks(block->offset);
+  CURLEW_RETURN_IF_ERROR(cursor_.open_block(*block));
+  get_summary().is_salvaged |= block->get_end_offset() > get_file().get_verified_size();
+  return true;
+}
 
-  [[nodiscard]] std::optional<std::size_t> get_event_id_column() const override {
-    return event_id_column_;
-  }
-  [[nodiscard]] std::optional<std::uint64_t> get_declared_disorder_ns() const override {
-    return totals_.max_disorder_ns;
-  }
-  [[nodiscard]] std::uint64_t get_declared_bound_ns() const override {
-    return totals_.max_distance_ns;
-  }
-  /// Only unchanged reads are known to be in the order of their events.
-  [[nodiscard]] bool has_ordered_overlaps() const override { return get_summary().page_id != 0; }
-
- private:
-  /// Its totals describe the whole file, finished or not.
-  [[nodiscard]] stamp_format::BlockHeader read_last_header() const {
-    stamp_format::BlockHeader last;
-    const std::string suffix = get_file().read_suffix(sizeof last).value_or("");
-    if (decode_block_header(as_bytes(std::span(suffix)), header_,
-                            get_file().get_size() - suffix.size(),
-                            last) == stamp_format::DecodeStatus::kOk &&
-        last.payload_size == 0) {
-      return last;
-    }
-    InputFile file = get_file().reopen_input();
-    return BlockCursor(file, header_)
-        .make_search()
-        .find_last_block()
-        .value_or(LocatedBlock{})
-        .header;
-  }
-
-  [[nodiscard]] bool has_untimed_events() const {
-    return totals_.counter_event_count > 0 && !reference_.has_value();
-  }
-
-  /// Calls `visit_block` for each block that read_events() accepts, and its events, until it
-  /// returns false. Does not report defects.
-  void scan_blocks(const auto& visit_block) const {
-    InputFile file = get_file().reopen_input();
-    BlockCursor cursor(file, header_);
-    do {
-      while (const std::optional<LocatedBlock> block = cursor.peek_block().value_or(std::nullopt)) {
-        const auto events =
-            cursor.open_block(*block).and_then([&] { return cursor.decode_events(); });
-        if (!events) {
-          break;
-        }
-        if (!visit_block(*block, *events)) {
-          return;
-        }
-      }
-    } while (get_options().salvages && cursor.skip_damage());
-  }
-
-  /// Returns whether neither `block` nor a later one affects the slice.
-  [[nodiscard]] bool follows_slice(const LocatedBlock& block) const {
-    return cursor_.get_totals().max_time_ns > stop_time_ns_ ||
-           (totals_.counter_event_count == 0 && block.header.event_count > 0 &&
-            block.header.min_time_ns > stop_time_ns_);
-  }
-
-  void prefetch_blocks(std::uint64_t offset) {
-    constexpr std::uint64_t kMinSize = std::uint64_t{32} << 10;
-    constexpr std::uint64_t kMaxSize = std::uint64_t{1} << 20;
-    if (is_prefetching_ && offset >= next_prefetch_offset_) {
-      prefetch_size_ = std::clamp(2 * prefetch_size_, kMinSize, kMaxSize);
-      next_prefetch_offset_ = offset + prefetch_size_ / 2;
-      get_file().get_raw_input().prefetch_bytes(offset, prefetch_size_);
+/// In a unity build, GCC would otherwise call emplace_back() for each event.
+[[gnu::flatten]] Result<bool> BlockStampReader::append_events(EventBatch& batch,
+                                                              std::size_t max_count) {
+  // The decoder's buffers for this many events stay in the first-level cache.
+  constexpr std::size_t kChunkEventCount = 256;
+  const std::size_t count = std::min(max_count, kChunkEventCount);
+  prefetch_range(std::span(batch.events.data() + batch.events.size(),
+                           std::min(count, batch.events.capacity() - batch.events.size())));
+  CURLEW_ASSIGN_OR_RETURN(const auto events, cursor_.decode_events(count));
+  for (const RecordedEvent& event : events) {
+    if (event.kind != EventKind::kSynchronized ||
+        !append_synchronized(batch, event.stamp, event.event_id)) [[unlikely]] {
+      append_estimate(batch, event);
     }
   }
+  return true;
+}
 
-  Result<bool> open_next_block() {
-    CURLEW_ASSIGN_OR_RETURN(const std::optional<LocatedBlock> block, cursor_.peek_block());
-    if (!block || follows_slice(*block)) {
-      if (block && !has_end_record_) {
-        warn_of_unread_truncation();
-      }
-      return false;
-    }
-    prefetch_blocks(block->offset);
-    CURLEW_RETURN_IF_ERROR(cursor_.open_block(*block));
-    get_summary().is_salvaged |= block->get_end_offset() > get_file().get_verified_size();
-    return true;
+void BlockStampReader::append_estimate(EventBatch& batch, const RecordedEvent& event) {
+  if (has_estimate(event.kind)) {
+    append_unsynchronized(batch, event.stamp, event.event_id,
+                          event.kind == EventKind::kWideInterval     ? EstimateKind::kProved
+                          : event.kind == EventKind::kAppendEstimate ? EstimateKind::kAppendTime
+                                                                     : EstimateKind::kUnproved);
+  } else if (reference_.has_value()) {
+    append_unsynchronized(batch, {reference_.convert_counter(event.stamp.time_ns)}, event.event_id,
+                          event.kind == EventKind::kCounter ? EstimateKind::kBackdated
+                                                            : EstimateKind::kBackdatedAppendTime);
+  } else {
+    const bool is_first = get_last_time_ns() == TimeSlice::kMinNs;
+    append_unsynchronized(batch, {is_first ? get_initial_time_ns() : get_last_time_ns()},
+                          event.event_id);
   }
-
-  /// In a unity build, GCC would otherwise call emplace_back() for each event.
-  [[gnu::flatten]] Result<bool> append_events(EventBatch& batch, std::size_t max_count) {
-    // The decoder's buffers for this many events stay in the first-level cache.
-    constexpr std::size_t kChunkEventCount = 256;
-    const std::size_t count = std::min(max_count, kChunkEventCount);
-    prefetch_range(std::span(batch.events.data() + batch.events.size(),
-                             std::min(count, batch.events.capacity() - batch.events.size())));
-    CURLEW_ASSIGN_OR_RETURN(const auto events, cursor_.decode_events(count));
-    for (const RecordedEvent& event : events) {
-      if (event.kind != EventKind::kSynchronized ||
-          !append_synchronized(batch, event.stamp, event.event_id)) [[unlikely]] {
-        append_estimate(batch, event);
-      }
-    }
-    return true;
-  }
-
-  void append_estimate(EventBatch& batch, const RecordedEvent& event) {
-    if (has_estimate(event.kind)) {
-      append_unsynchronized(batch, event.stamp, event.event_id,
-                            event.kind == EventKind::kWideInterval     ? EstimateKind::kProved
-                            : event.kind == EventKind::kAppendEstimate ? EstimateKind::kAppendTime
-                                                                       : EstimateKind::kUnproved);
-    } else if (reference_.has_value()) {
-      append_unsynchronized(batch, {reference_.convert_counter(event.stamp.time_ns)},
-                            event.event_id,
-                            event.kind == EventKind::kCounter ? EstimateKind::kBackdated
-                                                              : EstimateKind::kBackdatedAppendTime);
-    } else {
-      const bool is_first = get_last_time_ns() == TimeSlice::kMinNs;
-      append_unsynchronized(batch, {is_first ? get_initial_time_ns() : get_last_time_ns()},
-                            event.event_id);
-    }
-  }
-
-  FileHeader header_;
-  BlockCursor cursor_;
-  std::size_t event_id_column_;
-  stamp_format::FileTotals totals_;  ///< Of the whole file.
-  bool has_end_record_ = false;
-  stamp_format::ReferencePoint reference_;
-  std::int64_t max_backdated_ns_ = TimeSlice::kMinNs;
-  bool has_unmeasured_events_ = false;  ///< A defect hides backdated events of any time.
-  std::int64_t stop_time_ns_ = TimeSlice::kMaxNs;
-  bool is_prefetching_ = false;
-  std::uint64_t prefetch_size_ = 0;
-  std::uint64_t next_prefetch_offset_ = 0;
-};
-
-}  // namespace
+}
 
 OpenedReader open_block_stamps(InputFile file, ReaderContext& context) {
   const Result<std::string> bytes = file.peek_bytes(sizeof(FileHeader));

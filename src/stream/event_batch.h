@@ -1,7 +1,9 @@
 #pragma once
 
 #include <algorithm>
+#include <cstddef>
 #include <cstdint>
+#include <cstring>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -33,6 +35,14 @@ struct StampedEvent {
   std::uint32_t text_size : 23;
 
   [[nodiscard]] std::int64_t get_time_ns() const { return stamp.time_ns; }
+
+  /// Sets every member after `payload` in one store, for a synchronized event without text.
+  void set_synchronized(std::uint32_t index, bool is_marked) {
+    constexpr std::uint64_t kSynchronizedBit = std::uint64_t{1} << 40;
+    const std::uint64_t word = index | std::uint64_t{is_marked} << 32 | kSynchronizedBit;
+    std::memcpy(reinterpret_cast<char*>(this) + offsetof(StampedEvent, source_index), &word,
+                sizeof word);
+  }
 
   /// Returns whether get_time_ns() is the event's own time or estimate.
   [[nodiscard]] bool has_own_time() const {

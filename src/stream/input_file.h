@@ -24,6 +24,10 @@ class InputFile {
   [[nodiscard]] static Result<InputFile> open_input(const std::string& path,
                                                     bool is_read_twice = true);
 
+  [[nodiscard]] static InputFile open_uncompressed(std::shared_ptr<RawInput> raw) {
+    return {std::move(raw), nullptr, nullptr};
+  }
+
   /// Returns an independent reader of the same bytes, at offset 0.
   [[nodiscard]] InputFile reopen_input() const { return {raw_, format_, check_}; }
 

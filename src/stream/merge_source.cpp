@@ -282,7 +282,7 @@ Result<> refill_sources(std::span<MergeSource> sources, std::size_t byte_count) 
     buffered_size += source.get_settled_byte_count();
   }
   // An idle input gets a quarter of an even share.
-  const std::size_t min_size = byte_count / sources.size() / 4 + 1;
+  const std::size_t min_size = byte_count / std::max<std::size_t>(sources.size(), 1) / 4 + 1;
   const auto get_deficit = [&](std::size_t index) -> std::size_t {
     const MergeSource& source = sources[index];
     const std::size_t share = min_size + shares[index];

@@ -15,13 +15,14 @@ struct RowLayout {
   std::string tail;  ///< From the last carried field to the `uncertain` field.
 };
 
-RowLayout make_row_layout(const MergeSource& source, const CarriedColumns& columns) {
+RowLayout make_row_layout(std::string_view source, std::optional<std::size_t> event_id_column,
+                          std::size_t column_count) {
   RowLayout layout{.tail = ","};
-  if (const auto column = source.get_reader().get_event_id_column()) {
-    layout.commas_before_event_id = *column + 1;
-    layout.tail.append(columns.get_names().size() - *column - 1, ',');
+  if (event_id_column) {
+    layout.commas_before_event_id = *event_id_column + 1;
+    layout.tail.append(column_count - *event_id_column - 1, ',');
   }
-  append_csv_field(layout.tail, source.get_summary().source);
+  append_csv_field(layout.tail, source);
   layout.tail += ',';
   return layout;
 }
@@ -79,31 +80,54 @@ std::string_view format_rows(std::span<const RowLayout> layouts, bool has_estima
   return {buffer.data(), size};
 }
 
-}  // namespace
-
-std::string format_csv_header(const StampMerger& merger) {
+std::string format_header_row(std::span<const std::string> column_names, bool has_estimates) {
   std::string header = "time_ns,earliest_ns,latest_ns,";
-  for (const std::string& name : merger.get_carried_columns().get_names()) {
+  for (const std::string& name : column_names) {
     append_csv_field(header, name);
     header += ',';
   }
   header += "source,uncertain";
-  if (merger.get_carried_columns().has_estimate_columns()) {
+  if (has_estimates) {
     header += fmt::format(",{}", fmt::join(kEstimateColumns, ","));
   }
   return header + '\n';
 }
 
+BatchEncoder make_row_encoder(std::vector<RowLayout> layouts, bool has_estimates) {
+  return
+      [layouts = std::move(layouts), has_estimates](EventBatch& batch, std::vector<char>& buffer) {
+        return format_rows(layouts, has_estimates, std::exchange(batch, {}), buffer);
+      };
+}
+
+}  // namespace
+
+std::string format_csv_header(const StampMerger& merger) {
+  const CarriedColumns& columns = merger.get_carried_columns();
+  return format_header_row(columns.get_names(), columns.has_estimate_columns());
+}
+
 BatchEncoder make_csv_encoder(const StampMerger& merger) {
+  const CarriedColumns& columns = merger.get_carried_columns();
   std::vector<RowLayout> layouts;
   for (const MergeSource& source : merger.get_sources()) {
-    layouts.push_back(make_row_layout(source, merger.get_carried_columns()));
+    layouts.push_back(make_row_layout(source.get_summary().source,
+                                      source.get_reader().get_event_id_column(),
+                                      columns.get_names().size()));
   }
-  return [layouts = std::move(layouts),
-          has_estimates = merger.get_carried_columns().has_estimate_columns()](
-             EventBatch& batch, std::vector<char>& buffer) {
-    return format_rows(layouts, has_estimates, std::exchange(batch, {}), buffer);
-  };
+  return make_row_encoder(std::move(layouts), columns.has_estimate_columns());
+}
+
+std::string format_stamp_csv_header() {
+  return format_header_row(std::array{std::string("event_id")}, true);
+}
+
+BatchEncoder make_csv_encoder(std::span<const std::string> source_names) {
+  std::vector<RowLayout> layouts;
+  for (const std::string& name : source_names) {
+    layouts.push_back(make_row_layout(name, 0, 1));
+  }
+  return make_row_encoder(std::move(layouts), true);
 }
 
 }  // namespace curlew

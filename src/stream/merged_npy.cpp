@@ -65,8 +65,17 @@ BatchEncoder make_npy_encoder(const StampMerger& merger, NpyRecord record) {
   for (const MergeSource& file : merger.get_sources()) {
     source_indices.push_back(file.get_summary().source_index);
   }
-  return [source_indices, record](EventBatch& batch, std::vector<char>& buffer) {
-    if (source_indices.back() + 1 != source_indices.size()) {
+  return make_npy_encoder(std::move(source_indices), record);
+}
+
+BatchEncoder make_npy_encoder(std::vector<std::uint32_t> source_indices, NpyRecord record) {
+  bool is_identity = true;
+  for (std::size_t index = 0; index < source_indices.size(); ++index) {
+    is_identity &= source_indices[index] == index;
+  }
+  return [source_indices = std::move(source_indices), is_identity, record](
+             EventBatch& batch, std::vector<char>& buffer) {
+    if (!is_identity) {
       for (StampedEvent& event : batch.events) {
         event.source_index = source_indices[event.source_index];
       }

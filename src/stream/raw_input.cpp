@@ -58,6 +58,15 @@ Result<std::shared_ptr<RawInput>> RawInput::open_path(const std::string& path) {
   return input;
 }
 
+std::shared_ptr<RawInput> RawInput::open_function(std::string path, std::uint64_t size,
+                                                  RangeReadFunction read_range) {
+  auto input = std::make_shared<RawInput>();
+  input->path_ = std::move(path);
+  input->size_ = size;
+  input->read_range_ = std::move(read_range);
+  return input;
+}
+
 Result<> RawInput::store_pipes(std::span<const std::shared_ptr<RawInput>> inputs) {
   constexpr std::size_t kCopyBufferSize = std::size_t{1} << 20;
   std::vector<RawInput*> pipes;
@@ -148,6 +157,12 @@ Result<std::size_t> RawInput::read_bytes(std::uint64_t offset, std::span<char> b
     return read_pipe(offset, buffer);
   }
   buffer = buffer.first(std::min<std::uint64_t>(buffer.size(), size_ - std::min(size_, offset)));
+  if (read_range_ && !buffer.empty()) {
+    if (const Result<> result = read_range_(offset, as_writable_bytes(buffer)); !result) {
+      return make_input_error("{}: byte {}: {}", path_, offset, result.error().message);
+    }
+    return buffer.size();
+  }
   if (stored_pipe_) {
     CURLEW_RETURN_IF_ERROR(stored_pipe_->read_bytes(offset, as_writable_bytes(buffer)));
     return buffer.size();

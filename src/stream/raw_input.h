@@ -11,6 +11,7 @@
 #include "common/result.h"
 #include "platform/file_descriptor.h"
 #include "platform/scratch_file.h"
+#include "stream/slice_directory.h"
 
 namespace curlew {
 
@@ -22,6 +23,11 @@ class RawInput {
 
   /// The path "-" is standard input. Does not wait for the producer of a FIFO.
   [[nodiscard]] static Result<std::shared_ptr<RawInput>> open_path(const std::string& path);
+
+  /// Returns an input of `size` bytes that supports only read_bytes(). Each error of `read_range`
+  /// becomes an input error.
+  [[nodiscard]] static std::shared_ptr<RawInput> open_function(std::string path, std::uint64_t size,
+                                                               RangeReadFunction read_range);
 
   /// Copies each pipe in `inputs` to TMPDIR until it ends, after which it reads like a file. The
   /// pipes are read at the same time, because one process may feed them all.
@@ -56,6 +62,7 @@ class RawInput {
   std::string path_;
   Identity identity_;
   FileDescriptor descriptor_;
+  RangeReadFunction read_range_;
   bool is_pipe_ = false;
   bool has_readahead_ = true;
   std::uint64_t size_ = 0;

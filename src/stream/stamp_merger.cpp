@@ -39,7 +39,8 @@ std::size_t choose_buffer_byte_count(std::span<const MergeSource> sources,
   const auto text_input_count = std::ranges::count_if(sources, [](const MergeSource& source) {
     return !source.get_reader().get_event_id_column();
   });
-  return options.buffer_byte_count * sources.size() / (sources.size() + text_input_count);
+  return options.buffer_byte_count * sources.size() /
+         std::max<std::size_t>(sources.size() + text_input_count, 1);
 }
 
 Result<> seek_slices(std::span<MergeSource> sources, const MergeOptions& options) {
@@ -100,6 +101,23 @@ Result<StampMerger> StampMerger::open_files(std::span<const std::string> paths,
     CURLEW_RETURN_IF_ERROR(seek_slices(sources, options));
   }
   return StampMerger(std::move(shared), std::move(sources), options);
+}
+
+StampMerger StampMerger::open_ranges(std::span<const BlockRange> ranges,
+                                     const MergeOptions& options) {
+  auto shared = std::make_unique<SharedState>();
+  shared->options = options;
+  std::vector<MergeSource> sources;
+  sources.reserve(ranges.size());
+  for (const BlockRange& range : ranges) {
+    sources.emplace_back(open_block_range(range, shared->options), shared->options,
+                         options.buffer_byte_count / ranges.size(), shared->scratch_file);
+  }
+  return {std::move(shared), std::move(sources), options};
+}
+
+std::vector<OverlapMarker::SourceOrder> StampMerger::list_source_orders() const {
+  return identify_clocks(sources_);
 }
 
 Result<std::int64_t> StampMerger::sample_time_ns() {

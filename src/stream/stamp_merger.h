@@ -9,6 +9,7 @@
 
 #include "common/result.h"
 #include "common/units.h"
+#include "stream/block_range.h"
 #include "stream/input_formats.h"
 #include "stream/merge_source.h"
 #include "stream/overlap_marker.h"
@@ -22,6 +23,10 @@ class StampMerger {
  public:
   [[nodiscard]] static Result<StampMerger> open_files(std::span<const std::string> paths,
                                                       const MergeOptions& options = {});
+
+  /// The order of `ranges` is that of events with equal times.
+  [[nodiscard]] static StampMerger open_ranges(std::span<const BlockRange> ranges,
+                                               const MergeOptions& options);
 
   /// Returns the next events, or std::nullopt at the end. Fails if an interval wider than
   /// `options.max_bound` overlaps an event that was already returned as certain.
@@ -39,6 +44,7 @@ class StampMerger {
     return shared_->capture_catalog;
   }
   [[nodiscard]] std::span<const MergeSource> get_sources() const { return sources_; }
+  [[nodiscard]] std::vector<OverlapMarker::SourceOrder> list_source_orders() const;
 
  private:
   /// What the sources refer to.

@@ -14,6 +14,14 @@ void StampReader::append_unsynchronized(EventBatch& batch, const Stamp& estimate
   event.estimate_kind = kind;
 }
 
+void StampReader::append_decoded(EventBatch& batch, const StampedEvent& event) {
+  if (!event.is_synchronized) {
+    append_unsynchronized(batch, event.stamp, event.payload, event.estimate_kind);
+  } else if (append_synchronized(batch, event.stamp, event.payload)) {
+    batch.events.back().is_uncertain = event.is_uncertain;
+  }
+}
+
 Result<bool> StampReader::read_refined_events(EventBatch& batch, std::size_t byte_count) {
   const std::size_t previous_count = batch.events.size();
   const std::pair previous_distances{summary_.max_earliest_distance_ns,

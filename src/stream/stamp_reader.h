@@ -22,11 +22,6 @@ struct ContentKey {
   bool refuses_copy = false;  ///< A copy is an error, and not a warning.
 };
 
-struct ByteRange {
-  std::uint64_t begin_offset = 0;
-  std::uint64_t end_offset = 0;
-};
-
 /// What an input tells about its origin.
 struct InputOrigin {
   std::string source;                        ///< The name of its writer in the output.
@@ -106,6 +101,9 @@ class StampReader {
   /// Returns the input's own limit on the distance from a time to an end of its interval, or 0.
   [[nodiscard]] virtual std::uint64_t get_declared_bound_ns() const { return 0; }
 
+  /// Returns the offset after the last accepted block of a stamp file of version 3.
+  [[nodiscard]] virtual std::uint64_t get_end_offset() const { return 0; }
+
   /// Returns the default of MergeOptions::max_disorder for an input that declares none.
   [[nodiscard]] virtual Duration get_expected_disorder() const { return {}; }
 
@@ -153,6 +151,9 @@ class StampReader {
   /// `estimate` is as StampedEvent::stamp.
   void append_unsynchronized(EventBatch& batch, const Stamp& estimate, std::uint64_t payload,
                              EstimateKind kind = EstimateKind::kNone);
+
+  /// Appends an event that an earlier merge decoded, with its flag.
+  void append_decoded(EventBatch& batch, const StampedEvent& event);
 
   /// Returns `defect` unless MergeOptions::salvages is set. In that case the summary gets the
   /// defect, the later events are uncertain, and the caller continues after the damage.

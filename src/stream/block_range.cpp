@@ -1,0 +1,119 @@
+#include "stream/block_range.h"
+
+#include "stream/block_cursor.h"
+#include "stream/block_stamp_reader.h"
+
+namespace curlew {
+namespace {
+
+/// Invariant: its events keep the declared disorder and bound, whatever the bytes are. The merge
+/// of the other inputs therefore never fails or loses its order.
+class BlockRangeReader final : public BlockStampReader {
+ public:
+  BlockRangeReader(const BlockRange& range, const MergeOptions& options)
+      : BlockStampReader(range.open_file(), options, range.header, 0, range.ranges),
+        earlier_events_(range.earlier_events) {
+    set_totals(range.totals);
+    if (range.reference.has_value()) {
+      measure_backdated_events(range.reference, range.max_earlier_time_ns);
+    } else if (range.previous_time_ns != TimeSlice::kMinNs) {
+      set_initial_time_ns(range.previous_time_ns);
+    } else if (!range.ranges.empty() && range.ranges[0].begin_offset == sizeof range.header &&
+               starts_without_time()) {
+      const auto first_ns = read_end_time_ns(FileEnd::kFirst).value_or(std::nullopt);
+      set_initial_time_ns(std::min(range.initial_time_ns, first_ns.value_or(TimeSlice::kMaxNs)));
+    }
+  }
+
+  Result<bool> read_events(EventBatch& batch, std::size_t byte_count) override {
+    while (earlier_events_ && !earlier_events_->is_empty()) {
+      CURLEW_ASSIGN_OR_RETURN(const EventBatch earlier, earlier_events_->pop_batch());
+      for (const StampedEvent& event : earlier.events) {
+        append_decoded(batch, event);
+      }
+      if (batch.get_byte_count() >= byte_count) {
+        return true;
+      }
+    }
+    const std::size_t previous_count = batch.events.size();
+    const std::int64_t previous_max_ns = get_max_time_ns();
+    Result<bool> has_more = BlockStampReader::read_events(batch, byte_count);
+    const std::uint64_t limit_ns = get_declared_disorder_ns().value_or(0);
+    if (get_declared_bound_ns() > kMaxBoundNs) {
+      mark_far_reaching_events(std::span(batch.events).subspan(previous_count));
+    }
+    if (get_summary().max_disorder_ns <= limit_ns) [[likely]] {
+      return has_more;
+    }
+    DisorderTracker disorder;
+    disorder.add_time(previous_max_ns);
+    const auto first_new = batch.events.begin() + static_cast<std::ptrdiff_t>(previous_count);
+    batch.events.erase(std::find_if(first_new, batch.events.end(),
+                                    [&](const StampedEvent& event) {
+                                      disorder.add_time(event.get_time_ns());
+                                      return disorder.get_max_disorder_ns() > limit_ns;
+                                    }),
+                       batch.events.end());
+    return make_input_error("{}: before byte {}: events exceed the file's disorder of {} ns",
+                            get_file().get_path(), get_end_offset(), limit_ns);
+  }
+
+ private:
+  /// The other files' ranges can omit what such an event overlaps.
+  void mark_far_reaching_events(std::span<StampedEvent> events) const {
+    const TimeSlice& slice = get_options().slice;
+    for (StampedEvent& event : events) {
+      event.is_uncertain |=
+          event.stamp.earliest_ns < subtract_saturating(slice.first_ns, kMaxBoundNs) ||
+          event.stamp.latest_ns > add_saturating(slice.last_ns, kMaxBoundNs);
+    }
+  }
+
+  std::shared_ptr<BatchQueue> earlier_events_;
+};
+
+}  // namespace
+
+BlockRange BlockRange::from_input(const SliceInput& input) {
+  BlockRange range{
+      .header = input.header,
+      .path = input.path,
+      .ranges = input.ranges,
+      .read_range = input.read_range,
+      .totals = input.last_header.totals,
+      .reference = input.reference.has_value() ? input.reference : input.last_header.reference,
+      .initial_time_ns = input.initial_time_ns};
+  std::erase_if(range.ranges,
+                [](ByteRange bytes) { return bytes.begin_offset >= bytes.end_offset; });
+  return range;
+}
+
+InputFile BlockRange::open_file() const {
+  return InputFile::open_uncompressed(
+      RawInput::open_function(path, ranges.empty() ? 0 : ranges.back().end_offset, read_range));
+}
+
+std::int64_t BlockRange::find_min_time_ns() const {
+  InputFile file = open_file();
+  BlockCursor cursor(file, header, &ranges);
+  std::int64_t min_time_ns = TimeSlice::kMaxNs;
+  while (true) {
+    const auto block = cursor.peek_block();
+    // A read that fails now may succeed later.
+    if (!block || totals.counter_event_count > 0) {
+      return TimeSlice::kMinNs;
+    }
+    if (!*block) {
+      return min_time_ns;
+    }
+    min_time_ns = std::min(min_time_ns, (*block)->header.min_time_ns);
+    cursor.advance_past(**block);
+  }
+}
+
+std::unique_ptr<StampReader> open_block_range(const BlockRange& range,
+                                              const MergeOptions& options) {
+  return std::make_unique<BlockRangeReader>(range, options);
+}
+
+}  // namespace curlew

@@ -1,0 +1,182 @@
+#include "stream/packed_column.h"
+
+#include <algorithm>
+
+namespace curlew {
+namespace {
+
+/// Value i is in lane i mod 4, so every lane shifts by the same amount.
+constexpr std::size_t kLaneCount = 4;
+using Lanes [[gnu::vector_size(32)]] = std::uint64_t;
+constexpr unsigned kWordBitCount = 64;
+
+std::size_t count_rows(std::size_t count) { return (count + kLaneCount - 1) / kLaneCount; }
+
+std::size_t get_packed_size(std::size_t count, unsigned width) {
+  return (count_rows(count) * width + kWordBitCount - 1) / kWordBitCount * sizeof(Lanes);
+}
+
+std::uint64_t make_low_mask(unsigned width) {
+  return width == kWordBitCount ? UINT64_MAX : (std::uint64_t{1} << width) - 1;
+}
+
+[[gnu::target_clones("avx2", "default")]] std::uint64_t combine_bits(const ColumnValues& column,
+                                                                     std::size_t count) {
+  std::uint64_t bits = 0;
+  for (std::size_t index = 0; index < count; ++index) {
+    bits |= column.values[index];
+  }
+  return bits;
+}
+
+/// Returns the width that takes the fewest bits for a sample of the values.
+unsigned choose_width(const ColumnValues& column, std::size_t count, unsigned max_width) {
+  constexpr std::size_t kStride = 17;
+  constexpr unsigned kExceptionBitCount =
+      24;  // Its index, and a charge for the time that it takes.
+  std::array<std::uint8_t, kWordBitCount + 1> counts{};
+  unsigned sample_count = 0;
+  for (std::size_t index = 0; index < count; index += kStride, ++sample_count) {
+    ++counts[std::bit_width(column.values[index])];
+  }
+  unsigned best_width = max_width;
+  unsigned best_cost = sample_count * max_width;
+  for (unsigned width = max_width, exception_count = 0; width-- > 0;) {
+    exception_count += counts[width + 1];
+    // The extra half exception per sample stands for the values that the sample missed.
+    const unsigned cost = sample_count * width +
+                          (2 * exception_count + 1) * (kExceptionBitCount + max_width - width) / 2;
+    if (cost < best_cost) {
+      best_cost = cost;
+      best_width = width;
+    }
+  }
+  return best_width;
+}
+
+[[gnu::target_clones("avx2", "default")]] void pack_bits(const ColumnValues& column,
+                                                         std::size_t count, unsigned width,
+                                                         std::uint8_t* output) {
+  const std::uint64_t mask = make_low_mask(width);
+  Lanes word{};
+  unsigned shift = 0;
+  for (std::size_t row = 0; row < count_rows(count); ++row) {
+    Lanes lanes;
+    std::memcpy(&lanes, &column.values[row * kLaneCount], sizeof lanes);
+    lanes &= mask;
+    word |= lanes << shift;
+    shift += width;
+    if (shift >= kWordBitCount) {
+      std::memcpy(output, &word, sizeof word);
+      output += sizeof word;
+      shift -= kWordBitCount;
+      word = lanes >> (width - shift - 1) >> 1;
+    }
+  }
+  if (shift > 0) {
+    std::memcpy(output, &word, sizeof word);
+  }
+}
+
+[[gnu::target_clones("avx2", "default")]] void unpack_bits(const std::uint8_t* input,
+                                                           std::size_t count, unsigned width,
+                                                           ColumnValues& column) {
+  const std::uint64_t mask = make_low_mask(width);
+  Lanes word{};
+  unsigned unread_bit_count = 0;
+  for (std::size_t row = 0; row < count_rows(count); ++row) {
+    Lanes lanes = word;
+    if (unread_bit_count < width) {
+      std::memcpy(&word, input, sizeof word);
+      input += sizeof word;
+      lanes |= word << unread_bit_count;
+      word = word >> (width - unread_bit_count - 1) >> 1;
+      unread_bit_count += kWordBitCount;
+    } else {
+      word >>= width;
+    }
+    unread_bit_count -= width;
+    lanes &= mask;
+    std::memcpy(&column.values[row * kLaneCount], &lanes, sizeof lanes);
+  }
+}
+
+/// Stores the indices of the values with bits above `width`, and returns their number.
+[[gnu::target_clones("avx2", "default")]] std::size_t find_exceptions(const ColumnValues& column,
+                                                                      std::size_t count,
+                                                                      unsigned width,
+                                                                      std::uint16_t* indices) {
+  constexpr std::size_t kGroupSize = 16;
+  static_assert(ColumnValues::kMaxCount % kGroupSize == 0);
+  std::size_t exception_count = 0;
+  for (std::size_t first = 0; first < count; first += kGroupSize) {
+    std::array<Lanes, kGroupSize / kLaneCount> rows;
+    std::memcpy(rows.data(), &column.values[first], sizeof rows);
+    const Lanes bits = rows[0] | rows[1] | rows[2] | rows[3];
+    if ((bits[0] | bits[1] | bits[2] | bits[3]) >> width != 0) {
+      for (std::size_t index = first; index < first + kGroupSize; ++index) {
+        indices[exception_count] = static_cast<std::uint16_t>(index);
+        exception_count += column.values[index] >> width != 0 ? 1 : 0;
+      }
+    }
+  }
+  return exception_count;
+}
+
+}  // namespace
+
+void write_packed_column(ColumnValues& column, std::size_t count, ByteWriter& writer) {
+  std::fill(column.values.begin() + static_cast<std::ptrdiff_t>(count), column.values.end(), 0);
+  const auto max_width = static_cast<unsigned>(std::bit_width(combine_bits(column, count)));
+  const unsigned width = max_width == 0 ? 0 : choose_width(column, count, max_width);
+  std::array<std::uint16_t, ColumnValues::kMaxCount> indices;
+  const std::size_t exception_count =
+      width < max_width ? find_exceptions(column, count, width, indices.data()) : 0;
+  const std::size_t high_size = (max_width - width + 7) / 8;
+  writer.write_number(static_cast<std::uint8_t>(width));
+  writer.write_number(static_cast<std::uint8_t>(high_size));
+  writer.write_number(static_cast<std::uint16_t>(exception_count));
+  if (width > 0) {
+    pack_bits(column, count, width, writer.append_zeros(get_packed_size(count, width)));
+  }
+  std::uint8_t* output = writer.append_zeros(exception_count * (sizeof indices[0] + high_size));
+  for (const std::uint16_t index : std::span(indices).first(exception_count)) {
+    std::memcpy(output, &index, sizeof index);
+    output += sizeof index;
+    for (std::size_t byte = 0; byte < high_size; ++byte) {
+      *output++ = static_cast<std::uint8_t>(column.values[index] >> width >> (8 * byte));
+    }
+  }
+}
+
+void read_packed_column(ByteReader& reader, std::size_t count, ColumnValues& column) {
+  const unsigned width = reader.read_number<std::uint8_t>();
+  const std::size_t high_size = reader.read_number<std::uint8_t>();
+  const std::size_t exception_count = reader.read_number<std::uint16_t>();
+  reader.require_valid(width + (exception_count > 0 ? 1 : 0) <= kWordBitCount &&
+                       high_size <= sizeof(std::uint64_t));
+  const ByteView packed = reader.read_bytes(get_packed_size(count, width));
+  const ByteView exceptions =
+      reader.read_bytes(exception_count * (sizeof(std::uint16_t) + high_size));
+  if (reader.has_failed()) {
+    return;
+  }
+  if (width == 0) {
+    std::fill_n(column.values.begin(), count, 0);
+  } else {
+    unpack_bits(packed.data(), count, width, column);
+  }
+  for (auto input = exceptions.begin(); input != exceptions.end();) {
+    const std::size_t index = input[0] | std::size_t{input[1]} << 8;
+    input += sizeof(std::uint16_t);
+    if (index >= count) {
+      reader.require_valid(false);
+      return;
+    }
+    for (std::size_t byte = 0; byte < high_size; ++byte) {
+      column.values[index] |= std::uint64_t{*input++} << (8 * byte) << width;
+    }
+  }
+}
+
+}  // namespace curlew
