@@ -2,7 +2,6 @@
 
 #include <filesystem>
 #include <memory>
-#include <optional>
 #include <string>
 #include <vector>
 
@@ -12,9 +11,9 @@
 namespace curlew {
 
 struct PublisherOptions {
-  /// For a new index: the directory has every event of the host from this time on. The default is
-  /// its first event or the first watermark, whichever is earlier. Earlier times are a gap.
-  std::optional<std::int64_t> start_ns;
+  /// For a new index: the directory has every event of the host from this time on. Earlier times
+  /// are a gap.
+  std::int64_t start_ns = stamp_format::kNoTimeNs;
 };
 
 struct PublicationReport {
@@ -27,7 +26,7 @@ class StampPublisher {
  public:
   /// Continues an existing index. Fails if another publisher has the directory.
   [[nodiscard]] static Result<std::unique_ptr<StampPublisher>> open(
-      const std::filesystem::path& directory, const PublisherOptions& options = {});
+      const std::filesystem::path& directory, const PublisherOptions& options);
 
   virtual ~StampPublisher() = default;
 

@@ -36,8 +36,9 @@ struct StampFileId {
 struct ListedFile {
   std::string name;  ///< Within the source's directory. A rotated file may since have lost ".open".
   stamp_format::FileHeader header;
-  /// Places the file's counter events. It has a value if the listed ranges have such events.
+  /// Places the counter events of the listed ranges. Without it, they are at `initial_time_ns`.
   stamp_format::ReferencePoint reference;
+  std::int64_t initial_time_ns = stamp_format::kNoTimeNs;
 
   [[nodiscard]] StampFileId get_id() const { return {header.writer_id, header.file_index}; }
   bool operator==(const ListedFile&) const = default;
@@ -55,7 +56,8 @@ struct ListedRange {
 
 /// Identifies one state of a source's index.
 struct ListingVersion {
-  std::uint64_t index_id = 0;  ///< Random. It changes if the host loses its index, as with its disk.
+  std::uint64_t index_id =
+      0;  ///< Random. It changes if the host loses its index, as with its disk.
   std::uint64_t late_change_count = 0;
 
   bool operator==(const ListingVersion&) const = default;
@@ -74,12 +76,13 @@ struct SourceListing {
   ListingVersion version;
   /// The source expects no further event before this time. It never decreases within an index.
   std::int64_t watermark_ns = stamp_format::kNoTimeNs;
+  std::int64_t max_time_ns = stamp_format::kNoTimeNs;  ///< Of all listed events, at any time.
   /// Events of the interval may be lost for good: it precedes the index, as after a restart with an
   /// empty disk, or a file was damaged, or deleted too early. `ranges` has the remaining ones.
   bool has_gap = false;
-  /// Every durable block with an event in the interval. They are disjoint, not adjacent, and sorted
-  /// by file identifier and offset. A later listing of the same index has a superset of the bytes,
-  /// unless it has a gap.
+  /// Every durable block with an event in the interval, or within 1 ms plus the block's
+  /// `max_distance_ns` of it. They are disjoint, not adjacent, and sorted by file identifier and
+  /// offset. Unless it has a gap, a later listing of the same index only adds higher offsets.
   std::vector<ListedRange> ranges;
   /// The last files of the writers that ended in the interval without their last block.
   std::vector<std::string> unfinished_file_names;

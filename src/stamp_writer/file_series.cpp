@@ -137,6 +137,7 @@ void FileSeries::finish_file(BlockKind kind) {
 }
 
 void FileSeries::rotate_file() {
+  const std::shared_ptr<StampOutputFile> locked_file = file_;  // Until the next one is locked.
   finish_file(BlockKind::kEndOfFile);
   request_publication_();
   open_file();

@@ -1,6 +1,7 @@
 #include "stamp_writer/output_file.h"
 
 #include <fcntl.h>
+#include <sys/mman.h>
 #include <unistd.h>
 
 #include <cstdio>
@@ -23,7 +24,29 @@ StampOutputFile::StampOutputFile(const std::filesystem::path& path, FileNumberAl
     descriptor_ = OwnedDescriptor::open_path(path, O_WRONLY | O_CREAT | O_EXCL);
     check_call(!descriptor_.is_empty());
   }
+  lock_file();
 }
+
+// A mapping keeps the lock's open file description alive. Unlike a descriptor, it can be excluded
+// from fork(), so a child does not keep a dead writer's lock. Recording does not depend on the
+// lock.
+void StampOutputFile::lock_file() {
+  const OwnedDescriptor descriptor = OwnedDescriptor::open_path(path_, O_RDWR | O_NOFOLLOW);
+  struct flock range {};
+  range.l_type = F_WRLCK;
+  range.l_start = kWriterLockOffset;
+  range.l_len = 1;
+  if (::fcntl(descriptor.get_number(), F_OFD_SETLK, &range) != 0) {
+    return;
+  }
+  if (void* const address = ::mmap(nullptr, 1, PROT_NONE, MAP_PRIVATE, descriptor.get_number(), 0);
+      address != MAP_FAILED) {
+    lock_mapping_.reset(address);
+    ::madvise(address, 1, MADV_DONTFORK);
+  }
+}
+
+void StampOutputFile::Unmapper::operator()(void* address) const { ::munmap(address, 1); }
 
 std::uint64_t StampOutputFile::get_file_number() const {
   return rotated_name_ ? rotated_name_->file_number : stamp_format::FileHeader::kNoFileNumber;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <memory>
 #include <mutex>
 #include <optional>
 #include <vector>
@@ -10,11 +11,15 @@
 
 namespace curlew {
 
+/// The byte of a stamp file that its writer locks. It is past the end of any file.
+inline constexpr std::int64_t kWriterLockOffset = std::int64_t{1} << 62;
+
 /// One stamp file on disk. Every function may block, and throws std::system_error on a failure. One
 /// thread may write while others sync.
 class StampOutputFile {
  public:
-  /// Creates `path`, or the next file of `numbers` if that is not null.
+  /// Creates `path`, or the next file of `numbers` if that is not null. The file is locked until
+  /// the object or the process ends, which shows other processes that its writer is alive.
   StampOutputFile(const std::filesystem::path& path, FileNumberAllocator* numbers);
 
   [[nodiscard]] std::uint64_t get_file_number() const;
@@ -32,12 +37,18 @@ class StampOutputFile {
   void remove_file() const;
 
  private:
+  struct Unmapper {
+    void operator()(void* address) const;
+  };
+
   void sync_directory() const;
+  void lock_file();
 
   std::filesystem::path path_;
   std::optional<RotatedFileName> rotated_name_;
   OwnedDescriptor directory_;  ///< Empty without read permission, which a sync needs.
   OwnedDescriptor descriptor_;
+  std::unique_ptr<void, Unmapper> lock_mapping_;
   std::vector<std::byte> unwritten_bytes_;
 
   std::mutex sync_mutex_;  ///< Guards the members after it.

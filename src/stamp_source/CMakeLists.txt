@@ -1,0 +1,1 @@
+curlew_add_library(curlew_stamp_source curlew_http curlew_platform curlew_stamp_writer)

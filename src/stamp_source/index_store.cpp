@@ -1,0 +1,87 @@
+#include "stamp_source/index_store.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "common/text.h"
+
+namespace curlew {
+namespace {
+
+constexpr const char* kCheckpointName = "checkpoint";
+
+}  // namespace
+
+Result<IndexStore> IndexStore::open(const std::filesystem::path& stamp_directory) {
+  const std::filesystem::path directory = stamp_directory / kIndexDirectoryName;
+  if (::mkdir(directory.c_str(), 0755) != 0 && errno != EEXIST) {
+    return make_input_error("{}: cannot create the directory: {}", directory.string(),
+                            std::generic_category().message(errno));
+  }
+  // Only the publisher's user can open this file, so no other user can hold its lock.
+  CURLEW_RETURN_IF_ERROR(open_file(directory, O_RDONLY | O_DIRECTORY | O_NOFOLLOW));
+  CURLEW_ASSIGN_OR_RETURN(
+      FileDescriptor lock,
+      open_file(directory / "lock", O_RDWR | O_CREAT | O_NOFOLLOW, kPrivateFileMode));
+  if (::flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
+    return errno == EWOULDBLOCK
+               ? make_input_error("{}: another publisher is running", stamp_directory.string())
+               : make_errno_failure("{}: cannot lock the directory", directory.string());
+  }
+  return IndexStore(directory, std::move(lock));
+}
+
+template <typename Value>
+Result<std::optional<Value>> IndexStore::load_file(const std::string& name, const auto& decode) {
+  constexpr std::size_t kMaxSize = std::size_t{1} << 28;
+  CURLEW_ASSIGN_OR_RETURN(const std::optional<Bytes> bytes, files_->read_file(name, kMaxSize));
+  Result<Value> value = decode(bytes.value_or(Bytes{}));
+  if (!value && value.error().kind == ErrorKind::kBadInput) {  // A later release wrote it.
+    return make_input_error("{}: {}", (directory_ / name).string(), value.error().message);
+  }
+  return value ? std::optional(std::move(*value)) : std::nullopt;
+}
+
+Result<std::optional<StampIndex>> IndexStore::load_index(const std::string& name) {
+  return load_file<StampIndex>(name, [](ByteView bytes) { return decode_stamp_index(bytes); });
+}
+
+Result<std::optional<IndexCheckpoint>> IndexStore::load_checkpoint() {
+  return load_file<IndexCheckpoint>(kCheckpointName, decode_checkpoint);
+}
+
+Result<> IndexStore::replace_file(const std::string& name, ByteView contents) {
+  const std::string temporary_name = "temporary";
+  CURLEW_RETURN_IF_ERROR(files_->write_file(temporary_name, contents));
+  CURLEW_RETURN_IF_ERROR(files_->sync_file(temporary_name));
+  CURLEW_RETURN_IF_ERROR(files_->rename_file(temporary_name, name));
+  return files_->sync_directory();
+}
+
+Result<> IndexStore::save_index(const std::string& name, const StampIndex& index) {
+  return replace_file(name, encode_stamp_index(index));
+}
+
+Result<> IndexStore::save_checkpoint(const IndexCheckpoint& checkpoint) {
+  return replace_file(kCheckpointName, encode_checkpoint(checkpoint));
+}
+
+void IndexStore::remove_other_pages(const StampIndex& listing) const {
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(directory_, error), end; !error && entry != end;
+       entry.increment(error)) {
+    const std::string name = entry->path().filename();
+    if (const auto number = parse_integer<std::int64_t>(name.substr(name.find('.') + 1));
+        number && !listing.has_page(*number)) {
+      remove_page(*number);
+    }
+  }
+}
+
+void IndexStore::remove_page(std::int64_t page_number) const {
+  ::unlink((directory_ / format_page_name(page_number)).c_str());
+}
+
+}  // namespace curlew

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "platform/posix_file_system.h"
+#include "stamp_source/index_codec.h"
+
+namespace curlew {
+
+/// The files of a publisher's index directory. Each is replaced atomically and durably.
+class IndexStore {
+ public:
+  /// Creates the index directory in `stamp_directory`, and locks it.
+  [[nodiscard]] static Result<IndexStore> open(const std::filesystem::path& stamp_directory);
+
+  /// These return std::nullopt if the file is missing or damaged.
+  [[nodiscard]] Result<std::optional<StampIndex>> load_index(const std::string& name);
+  [[nodiscard]] Result<std::optional<IndexCheckpoint>> load_checkpoint();
+
+  [[nodiscard]] Result<> save_index(const std::string& name, const StampIndex& index);
+  [[nodiscard]] Result<> save_checkpoint(const IndexCheckpoint& checkpoint);
+
+  /// Deletes the pages that `listing` does not name.
+  void remove_other_pages(const StampIndex& listing) const;
+  void remove_page(std::int64_t page_number) const;
+
+ private:
+  IndexStore(const std::filesystem::path& directory, FileDescriptor lock)
+      : directory_(directory),
+        files_(std::make_unique<PosixFileSystem>(directory)),
+        lock_(std::move(lock)) {}
+
+  template <typename Value>
+  Result<std::optional<Value>> load_file(const std::string& name, const auto& decode);
+  Result<> replace_file(const std::string& name, ByteView contents);
+
+  std::filesystem::path directory_;
+  std::unique_ptr<PosixFileSystem> files_;
+  FileDescriptor lock_;
+};
+
+}  // namespace curlew

@@ -1,0 +1,251 @@
+// Invariant: a published listing, with its pages, has every block that is expected before its
+// watermark, or a gap for it. Whatever a later listing adds there is in its late changes.
+
+#include "stamp_source/publisher.h"
+
+#include <algorithm>
+#include <limits>
+#include <random>
+
+#include "stamp_source/index_store.h"
+#include "stamp_source/writer_follower.h"
+
+namespace curlew {
+namespace {
+
+/// The listing keeps the entries of this time before the watermark, and at most twice as much.
+constexpr std::int64_t kListedDurationNs = 4'000'000'000;
+constexpr std::int64_t kMaxListedEntryCount = 8192;
+constexpr std::size_t kMaxListedFileCount = 512;
+constexpr std::size_t kMaxLateChangesPerUpdate = 4;
+/// In updates.
+constexpr std::uint64_t kCheckpointInterval = 100;
+constexpr std::uint64_t kPruningInterval = 10;
+
+class DirectoryPublisher final : public StampPublisher {
+ public:
+  DirectoryPublisher(const std::filesystem::path& directory, IndexStore store)
+      : directory_(directory), store_(std::move(store)) {}
+
+  Result<> load_state(const PublisherOptions& options) {
+    CURLEW_ASSIGN_OR_RETURN(std::optional<StampIndex> listing, store_.load_index(kListingName));
+    CURLEW_ASSIGN_OR_RETURN(const auto checkpoint, store_.load_checkpoint());
+    if (listing) {
+      index_ = published_ = std::move(*listing);
+    } else {
+      std::random_device device;
+      index_.version.index_id = std::uniform_int_distribution<std::uint64_t>(1)(device);
+      index_.add_gap({stamp_format::kNoTimeNs, options.start_ns});
+    }
+    if (checkpoint && checkpoint->index_id == index_.version.index_id) {
+      checkpoint_ = *checkpoint;
+      for (const auto& [writer_id, position] : checkpoint->writers) {
+        followers_.try_emplace(writer_id, writer_id, position);
+      }
+    }
+    store_.remove_other_pages(index_);
+    return {};
+  }
+
+  Result<PublicationReport> update_listing(std::int64_t host_watermark_ns) override {
+    IndexUpdate update{index_, directory_, host_watermark_ns, kMaxListedEntryCount};
+    CURLEW_RETURN_IF_ERROR(move_entries_to_pages(update));
+    CURLEW_RETURN_IF_ERROR(directory_.scan_files());
+    const std::int64_t watermark_ns = follow_writers(update);
+    for (auto& [id, indexed] : index_.files) {
+      indexed.normalize_entries();
+    }
+    record_late_changes(std::move(update.late_intervals));
+    // A finer watermark would only cause more writes.
+    const std::int64_t cell_number = get_cell_number(watermark_ns);
+    index_.watermark_ns =
+        std::max(index_.watermark_ns, get_cell_interval(cell_number, cell_number).begin_ns);
+    CURLEW_ASSIGN_OR_RETURN(const auto unused_page, prune_next_page());
+    if (index_ != published_) {
+      ++index_.sequence_number;
+      CURLEW_RETURN_IF_ERROR(store_.save_index(kListingName, index_));
+      published_ = index_;
+    }
+    if (unused_page) {
+      store_.remove_page(*unused_page);
+    }
+    CURLEW_RETURN_IF_ERROR(update_checkpoint());
+    ++update_count_;
+    return PublicationReport{update.remaining_entry_count <= 0, std::move(update.warnings)};
+  }
+
+ private:
+  /// Returns the lowest watermark among the host and its writers.
+  std::int64_t follow_writers(IndexUpdate& update) {
+    std::int64_t watermark_ns = update.host_watermark_ns;
+    const auto hold_watermark = [&](const std::string& cause) {
+      watermark_ns = stamp_format::kNoTimeNs;
+      update.warnings.push_back(cause + ", so the watermark cannot advance");
+    };
+    std::ranges::for_each(directory_.get_problems(), hold_watermark);
+    for (const auto& [id, file] : directory_.get_files()) {
+      followers_.try_emplace(id.writer_id, id.writer_id,
+                             WriterPosition{.watermark_ns = index_.watermark_ns});
+    }
+    // The writer that is furthest behind comes first, so that a backlog advances evenly.
+    std::vector<std::pair<std::int64_t, std::uint64_t>> order;
+    for (const auto& [writer_id, follower] : followers_) {
+      order.emplace_back(follower.get_position().watermark_ns, writer_id);
+    }
+    std::ranges::sort(order);
+    for (const auto& [previous_ns, writer_id] : order) {
+      WriterFollower& follower = followers_.at(writer_id);
+      if (const Result<bool> has_ended = follower.index_new_blocks(update); !has_ended) {
+        hold_watermark(fmt::format("writer {:016x}: {}", writer_id, has_ended.error().message));
+      } else if (!*has_ended) {
+        watermark_ns = std::min(watermark_ns, follower.get_position().watermark_ns);
+      } else if (const auto file = directory_.get_files().lower_bound({writer_id, 0});
+                 file == directory_.get_files().end() || file->first.writer_id != writer_id) {
+        followers_.erase(writer_id);
+      }
+    }
+    return watermark_ns;
+  }
+
+  void record_late_changes(std::vector<StreamInterval> intervals) {
+    std::ranges::sort(intervals);
+    std::vector<StreamInterval> changes;
+    for (const StreamInterval& interval : intervals) {
+      if (changes.empty() || (interval.begin_ns > changes.back().end_ns &&
+                              changes.size() < kMaxLateChangesPerUpdate)) {
+        changes.push_back(interval);
+      }
+      changes.back().end_ns = std::max(changes.back().end_ns, interval.end_ns);
+    }
+    for (const StreamInterval& interval : changes) {
+      index_.add_late_change(interval);
+    }
+  }
+
+  /// Returns the first cell whose entries stay in the listing, or std::nullopt if all do.
+  [[nodiscard]] std::optional<std::int64_t> choose_first_listed_cell() const {
+    std::int64_t entry_count = 0;
+    std::int64_t min_cell = std::numeric_limits<std::int64_t>::max();
+    for (const auto& [id, indexed] : index_.files) {
+      entry_count += std::ssize(indexed.entries);
+      min_cell = std::min(min_cell, indexed.entries.front().cell_number);
+    }
+    if (entry_count > kMaxListedEntryCount || index_.files.size() > kMaxListedFileCount) {
+      return std::numeric_limits<std::int64_t>::max();
+    }
+    const auto get_earlier_cell = [this](std::int64_t duration_ns) {
+      return get_cell_number(add_saturating(index_.watermark_ns, -duration_ns));
+    };
+    return min_cell < get_earlier_cell(2 * kListedDurationNs)
+               ? std::optional(get_earlier_cell(kListedDurationNs))
+               : std::nullopt;
+  }
+
+  /// Only published entries move, so a page never has more than the latest listing and its pages.
+  Result<> move_entries_to_pages(IndexUpdate& update) {
+    const std::optional<std::int64_t> first_listed_cell = choose_first_listed_cell();
+    if (!first_listed_cell) {
+      return {};
+    }
+    std::map<std::int64_t, StampIndex> additions;
+    for (auto& [id, indexed] : index_.files) {
+      const auto end = std::ranges::lower_bound(indexed.entries, *first_listed_cell, {},
+                                                &IndexEntry::cell_number);
+      for (const auto& entry : std::span(indexed.entries.begin(), end)) {
+        auto& files = additions[get_page_number(entry.cell_number)].files;
+        files.try_emplace(id, IndexedFile{indexed.file}).first->second.entries.push_back(entry);
+        index_.paged_end_ns =
+            std::max(index_.paged_end_ns, get_cell_interval(0, entry.cell_number).end_ns);
+      }
+      indexed.entries.erase(indexed.entries.begin(), end);
+    }
+    std::erase_if(index_.files, [](const auto& entry) { return entry.second.entries.empty(); });
+    for (const auto& [page_number, addition] : additions) {
+      const std::string name = format_page_name(page_number);
+      std::optional<StampIndex> page = StampIndex{.version = {index_.version.index_id}};
+      if (index_.has_page(page_number)) {
+        CURLEW_ASSIGN_OR_RETURN(page, store_.load_index(name));
+      }
+      if (!page) {
+        // The gap must be published before a page that lacks the entries.
+        update.warnings.push_back(name + ": the page is damaged, so the stream has a gap");
+        update.add_gap(get_page_interval(page_number));
+        index_.remove_page(page_number);
+        index_.add_files(addition.files);
+        continue;
+      }
+      page->sequence_number = index_.sequence_number;
+      page->add_files(addition.files);
+      CURLEW_RETURN_IF_ERROR(store_.save_index(name, *page));
+      index_.add_page(page_number);
+    }
+    return {};
+  }
+
+  static StreamInterval get_page_interval(std::int64_t page_number) {
+    return get_cell_interval(page_number * kPageCellCount, (page_number + 1) * kPageCellCount - 1);
+  }
+
+  /// Examines one old page after another. Replaces one whose files are all gone by a gap, and
+  /// returns its number.
+  Result<std::optional<std::int64_t>> prune_next_page() {
+    if (update_count_ % kPruningInterval != 0) {
+      return std::nullopt;
+    }
+    const std::vector<std::int64_t> numbers =
+        index_.find_pages({pruning_time_ns_, index_.watermark_ns}, 1);
+    pruning_time_ns_ =
+        numbers.empty() ? stamp_format::kNoTimeNs : get_page_interval(numbers[0]).end_ns;
+    if (numbers.empty() || pruning_time_ns_ > std::min(index_.watermark_ns, index_.paged_end_ns)) {
+      return std::nullopt;
+    }
+    CURLEW_ASSIGN_OR_RETURN(const auto page, store_.load_index(format_page_name(numbers[0])));
+    if (page && std::ranges::any_of(page->files, [this](const auto& entry) {
+          return directory_.get_files().contains(entry.first);
+        })) {
+      return std::nullopt;
+    }
+    index_.remove_page(numbers[0]);
+    index_.add_gap(get_page_interval(numbers[0]));
+    return numbers[0];
+  }
+
+  /// Saves at once when a file is finished, because its deletion would otherwise look like a loss.
+  Result<> update_checkpoint() {
+    IndexCheckpoint checkpoint{index_.version.index_id};
+    bool is_due = update_count_ % kCheckpointInterval == 0;
+    for (const auto& [writer_id, follower] : followers_) {
+      const WriterPosition& position = checkpoint.writers[writer_id] = follower.get_position();
+      const auto saved = checkpoint_.writers.find(writer_id);
+      is_due = is_due || saved == checkpoint_.writers.end() ||
+               saved->second.state != position.state ||
+               saved->second.file_index != position.file_index;
+    }
+    if (is_due && checkpoint != checkpoint_) {
+      CURLEW_RETURN_IF_ERROR(store_.save_checkpoint(checkpoint));
+      checkpoint_ = std::move(checkpoint);
+    }
+    return {};
+  }
+
+  StampDirectory directory_;
+  IndexStore store_;
+  StampIndex index_;
+  StampIndex published_;
+  IndexCheckpoint checkpoint_;
+  std::map<std::uint64_t, WriterFollower> followers_;
+  std::uint64_t update_count_ = 0;
+  std::int64_t pruning_time_ns_ = stamp_format::kNoTimeNs;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<StampPublisher>> StampPublisher::open(const std::filesystem::path& directory,
+                                                             const PublisherOptions& options) {
+  CURLEW_ASSIGN_OR_RETURN(IndexStore store, IndexStore::open(directory));
+  auto publisher = std::make_unique<DirectoryPublisher>(directory, std::move(store));
+  CURLEW_RETURN_IF_ERROR(publisher->load_state(options));
+  return publisher;
+}
+
+}  // namespace curlew

@@ -1,0 +1,212 @@
+#include "stamp_source/source_set.h"
+
+#include <sys/resource.h>
+
+#include <algorithm>
+#include <deque>
+#include <map>
+
+#include "common/text.h"
+#include "stamp_source/source_client.h"
+
+namespace curlew {
+namespace {
+
+/// For each thread. It covers the round trips within a data center.
+constexpr std::size_t kMaxActiveRequestCount = 128;
+
+/// The results of one call. Reads that outlast its deadline keep it alive.
+template <typename Value>
+class PendingResults {
+ public:
+  explicit PendingResults(std::size_t count) : results_(count), remaining_count_(count) {}
+
+  void set_result(std::size_t index, Result<Value> result) {
+    const std::scoped_lock lock(mutex_);
+    if (index < results_.size()) {
+      results_[index] = std::move(result);
+      if (--remaining_count_ == 0) {
+        condition_.notify_one();
+      }
+    }
+  }
+
+  /// Returns std::nullopt for the results that are missing at `deadline`.
+  std::vector<std::optional<Result<Value>>> take_results(SteadyTime deadline,
+                                                         DirectoryReaderPool& pool) {
+    constexpr std::chrono::milliseconds kStallCheckInterval{25};
+    std::unique_lock lock(mutex_);
+    for (SteadyTime now;
+         remaining_count_ > 0 && (now = std::chrono::steady_clock::now()) < deadline;) {
+      condition_.wait_until(lock, std::min(deadline, now + kStallCheckInterval));
+      pool.replace_stalled_thread();
+    }
+    return std::exchange(results_, {});
+  }
+
+ private:
+  std::mutex mutex_;
+  std::condition_variable condition_;
+  std::vector<std::optional<Result<Value>>> results_;
+  std::size_t remaining_count_;
+};
+
+/// Returns the sources whose ranges must fail, so that the others fit in `max_size`.
+std::map<std::size_t, std::uint64_t> find_oversized_sources(std::span<const RangeRequest> requests,
+                                                            std::size_t max_size) {
+  std::map<std::size_t, std::uint64_t> sizes;
+  for (const RangeRequest& request : requests) {
+    std::uint64_t& size = sizes[request.source_index];
+    size += std::min(request.range->get_size(), ~size);
+  }
+  std::vector<std::pair<std::uint64_t, std::size_t>> order;
+  for (const auto& [source_index, size] : sizes) {
+    order.emplace_back(size, source_index);
+  }
+  std::ranges::sort(order);
+  for (const auto& [size, source_index] : order) {
+    if (size <= max_size) {
+      max_size -= size;
+      sizes.erase(source_index);
+    }
+  }
+  return sizes;
+}
+
+class ConcurrentSourceSet final : public SourceSet {
+ public:
+  explicit ConcurrentSourceSet(const SourceSetOptions& options)
+      : free_cache_size_(static_cast<std::int64_t>(options.max_cache_size)),
+        pool_(std::max<std::size_t>(options.thread_count, 1)) {}
+
+  Result<> add_sources(const std::vector<std::string>& locations, const SourceSetOptions& options) {
+    const std::size_t thread_count = std::max<std::size_t>(options.thread_count, 1);
+    std::size_t url_count = 0;
+    for (const std::string& location : locations) {
+      if (location.find("://") == std::string::npos) {
+        sources_.emplace_back(pool_.make_reader(location), free_cache_size_);
+        continue;
+      }
+      CURLEW_RETURN_IF_ERROR(
+          check_location(location, options.credentials).map_error([this](Error error) {
+            return Error{error.kind,
+                         fmt::format("source {}: {}", sources_.size() + 1, error.message)};
+          }));
+      if (clients_.size() < thread_count) {
+        // A source with several ranges in a slice has a connection for each.
+        const std::size_t connection_count =
+            2 * locations.size() / thread_count + kMaxActiveRequestCount;
+        CURLEW_ASSIGN_OR_RETURN(
+            clients_.emplace_back(),
+            HttpClient::create(options.credentials, kMaxActiveRequestCount, connection_count));
+      }
+      sources_.emplace_back(make_http_reader(*clients_[url_count++ % thread_count], location),
+                            free_cache_size_);
+    }
+    return {};
+  }
+
+  std::vector<Result<SourceListing>> list_sources(std::span<const std::size_t> source_indexes,
+                                                  const StreamInterval& interval,
+                                                  std::chrono::nanoseconds max_age,
+                                                  Deadline deadline) override {
+    return run_calls<SourceListing>(source_indexes, deadline,
+                                    [&](std::size_t index, auto callback) {
+                                      sources_[source_indexes[index]].list_interval(
+                                          interval, max_age, deadline, std::move(callback));
+                                    });
+  }
+
+  FetchedRanges fetch_ranges(std::span<const RangeRequest> requests, std::size_t max_size,
+                             Deadline deadline) override {
+    const auto oversized = find_oversized_sources(requests, max_size);
+    std::vector<std::size_t> source_indexes;
+    std::vector<std::size_t> offsets{0};
+    for (const auto& [source_index, range] : requests) {
+      source_indexes.push_back(source_index);
+      offsets.push_back(offsets.back() +
+                        (oversized.contains(source_index) ? 0 : range->get_size()));
+    }
+    const std::shared_ptr<std::byte[]> storage(new std::byte[offsets.back()]);
+    const auto start_call = [&](std::size_t index, auto callback) {
+      const auto& [source_index, range] = requests[index];
+      const std::span bytes(storage.get() + offsets[index], storage.get() + offsets[index + 1]);
+      if (const auto entry = oversized.find(source_index); entry != oversized.end()) {
+        callback(make_input_error("the source's {} bytes do not fit in the limit of {} bytes",
+                                  entry->second, max_size));
+      } else if (bytes.empty()) {
+        callback(bytes);
+      } else {
+        sources_[source_index].fetch_range(
+            *range, bytes, deadline, [storage, bytes, callback](const Result<>& result) {
+              callback(result.map([bytes] { return std::span<const std::byte>(bytes); }));
+            });
+      }
+    };
+    return {run_calls<std::span<const std::byte>>(source_indexes, deadline, start_call), storage};
+  }
+
+ private:
+  static Result<> check_location(const std::string& url, const HttpCredentials& credentials) {
+    CURLEW_RETURN_IF_ERROR(check_http_url(url));
+    if (url.find_first_of("?#") != std::string::npos) {
+      return make_input_error("the URL must not have a query or a fragment");
+    }
+    if (!equals_ignoring_case(url.substr(0, 6), "https:") &&
+        (!credentials.password_path.empty() || !credentials.token_path.empty())) {
+      return make_input_error("a password or a token needs an https URL");
+    }
+    return {};
+  }
+
+  /// Calls `start_call(index, callback)` for each available source, and waits for the callbacks.
+  template <typename Value>
+  std::vector<Result<Value>> run_calls(std::span<const std::size_t> source_indexes,
+                                       Deadline deadline, const auto& start_call) {
+    const auto pending = std::make_shared<PendingResults<Value>>(source_indexes.size());
+    for (std::size_t index = 0; index < source_indexes.size(); ++index) {
+      if (const Result<> status = sources_.at(source_indexes[index]).check_availability();
+          !status) {
+        pending->set_result(index, tl::unexpected(status.error()));
+        continue;
+      }
+      start_call(index, [pending, index, deadline](Result<Value> result) {
+        // A failure after the deadline is a timeout, and counts as no result.
+        if (result || std::chrono::steady_clock::now() < deadline) {
+          pending->set_result(index, std::move(result));
+        }
+      });
+    }
+    std::vector<Result<Value>> results;
+    results.reserve(source_indexes.size());
+    for (auto& result : pending->take_results(deadline, pool_)) {
+      if (!result) {
+        sources_[source_indexes[results.size()]].record_timeout();
+        result = make_failure("the request timed out");
+      }
+      results.push_back(std::move(*result));
+    }
+    return results;
+  }
+
+  std::atomic<std::int64_t> free_cache_size_;
+  std::deque<SourceClient> sources_;
+  // These end first, because their threads use the sources.
+  std::vector<std::unique_ptr<HttpClient>> clients_;
+  DirectoryReaderPool pool_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<SourceSet>> SourceSet::create(const std::vector<std::string>& locations,
+                                                     const SourceSetOptions& options) {
+  if (rlimit limit{}; ::getrlimit(RLIMIT_NOFILE, &limit) == 0) {
+    limit.rlim_cur = limit.rlim_max;
+    ::setrlimit(RLIMIT_NOFILE, &limit);
+  }
+  auto sources = std::make_unique<ConcurrentSourceSet>(options);
+  CURLEW_RETURN_IF_ERROR(sources->add_sources(locations, options));
+  return sources;
+}
+
+}  // namespace curlew

@@ -1,0 +1,245 @@
+#include "stamp_source/stamp_directory.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <set>
+
+#include "stamp_format/file_name.h"
+#include "stamp_source/stamp_index.h"
+#include "stamp_writer/output_file.h"
+
+namespace curlew {
+
+using stamp_format::DecodeStatus;
+using stamp_format::FileHeader;
+using stamp_format::LocatedBlock;
+
+namespace {
+
+struct OpenedStampFile {
+  std::string name;
+  FileDescriptor descriptor;         ///< Closed if the file is gone.
+  std::optional<FileHeader> header;  ///< Empty if it is not written, or was lost with the power.
+};
+
+Result<OpenedStampFile> open_stamp_file(const std::filesystem::path& directory,
+                                        const std::string& name) {
+  OpenedStampFile file;
+  for (const std::string& candidate : list_possible_names(name, /*is_recent=*/true)) {
+    if (!file.descriptor.is_open()) {
+      file.name = candidate;
+      CURLEW_ASSIGN_OR_RETURN(file.descriptor, open_regular_file(AT_FDCWD, directory / candidate));
+    }
+  }
+  if (!file.descriptor.is_open()) {
+    return file;
+  }
+  std::array<std::byte, sizeof(FileHeader)> bytes{};
+  CURLEW_ASSIGN_OR_RETURN(const std::size_t size, read_at_offset(file.descriptor, 0, bytes));
+  if (size < bytes.size() || bytes == decltype(bytes){}) {
+    return file;
+  }
+  if (const DecodeStatus status = decode_file_header(bytes, file.header.emplace());
+      status != DecodeStatus::kOk) {
+    return make_failure("the file {}", describe_status(status));
+  }
+  return file;
+}
+
+}  // namespace
+
+Result<FileDescriptor> open_regular_file(int directory_descriptor, const std::string& name) {
+  FileDescriptor file(
+      ::openat(directory_descriptor, name.c_str(), O_RDONLY | O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK));
+  struct stat status {};
+  if (!file.is_open() && errno == ENOENT) {
+    return file;
+  }
+  if (!file.is_open() || ::fstat(file.get(), &status) != 0) {
+    return make_errno_failure("cannot open the file");
+  }
+  if (!S_ISREG(status.st_mode)) {
+    return make_failure("it is not a regular file");
+  }
+  return file;
+}
+
+Result<std::size_t> read_at_offset(const FileDescriptor& file, std::uint64_t offset,
+                                   std::span<std::byte> destination) {
+  std::size_t size = 0;
+  while (size < destination.size()) {
+    const ssize_t count =
+        TEMP_FAILURE_RETRY(::pread(file.get(), destination.data() + size, destination.size() - size,
+                                   static_cast<off_t>(offset + size)));
+    if (count < 0) {
+      return make_errno_failure("cannot read from offset {}", offset + size);
+    }
+    if (count == 0) {
+      break;
+    }
+    size += static_cast<std::size_t>(count);
+  }
+  return size;
+}
+
+std::vector<std::string> list_possible_names(const std::string& name, bool is_recent) {
+  constexpr std::string_view kOpenEnding = ".open.stamps";
+  if (!name.ends_with(kOpenEnding)) {
+    return {name};
+  }
+  const std::string final_name = name.substr(0, name.size() - kOpenEnding.size()) + ".stamps";
+  // The rename may fall between two attempts, so the final name comes last.
+  return is_recent ? std::vector{name, final_name} : std::vector{final_name, name, final_name};
+}
+
+Result<std::optional<LocalStampFile>> LocalStampFile::open(const std::filesystem::path& directory,
+                                                           const ListedFile& file) {
+  CURLEW_ASSIGN_OR_RETURN(OpenedStampFile opened, open_stamp_file(directory, file.name));
+  if (opened.header != file.header) {
+    return std::nullopt;
+  }
+  return LocalStampFile(directory, {opened.name, file.header}, std::move(opened.descriptor));
+}
+
+bool LocalStampFile::is_writer_alive() const {
+  struct flock range {};
+  range.l_type = F_RDLCK;
+  range.l_start = kWriterLockOffset;
+  range.l_len = 1;
+  return ::fcntl(descriptor_.get(), F_OFD_GETLK, &range) != 0 || range.l_type != F_UNLCK;
+}
+
+Result<std::uint64_t> LocalStampFile::read_size() const {
+  struct stat status {};
+  if (::fstat(descriptor_.get(), &status) != 0) {
+    return make_errno_failure("cannot read the file's size");
+  }
+  return status.st_size;
+}
+
+Result<> LocalStampFile::sync_file() const {
+  CURLEW_RETURN_IF_ERROR(sync_descriptor(descriptor_, file_.name));
+  return sync_directory(directory_);
+}
+
+Result<stamp_format::Bytes> LocalStampFile::read_bytes(std::uint64_t offset, std::size_t size) {
+  buffer_.resize(std::max(size, buffer_.size()));
+  CURLEW_ASSIGN_OR_RETURN(size,
+                          read_at_offset(descriptor_, offset, std::span(buffer_).first(size)));
+  return std::span(buffer_).first(size);
+}
+
+Result<std::optional<LocatedBlock>> LocalStampFile::search_blocks(std::uint64_t file_size,
+                                                                  const auto& search) {
+  Result<> status;
+  const std::optional<LocatedBlock> block = search(stamp_format::BlockSearch(
+      file_.header, file_size, [&](std::uint64_t offset, std::size_t size) {
+        const Result<stamp_format::Bytes> bytes = read_bytes(offset, size);
+        status = bytes ? status : tl::unexpected(bytes.error());
+        return bytes.value_or(stamp_format::Bytes{});
+      }));
+  CURLEW_RETURN_IF_ERROR(status);
+  return block;
+}
+
+Result<std::optional<LocatedBlock>> LocalStampFile::find_next_block(std::uint64_t offset,
+                                                                    std::uint64_t file_size) {
+  return search_blocks(file_size,
+                       [offset](const auto& search) { return search.find_next_block(offset); });
+}
+
+Result<std::optional<LocatedBlock>> LocalStampFile::find_last_block(std::uint64_t offset,
+                                                                    std::uint64_t file_size) {
+  constexpr std::uint64_t kMaxFollowedSize = std::uint64_t{1} << 20;
+  std::optional<LocatedBlock> last;
+  // Following the few new headers of a growing file takes fewer reads than a bisection.
+  for (LocatedBlock block{offset}; block.offset + sizeof block.header <= file_size;
+       block.offset = block.get_end_offset()) {
+    CURLEW_ASSIGN_OR_RETURN(const auto bytes, read_bytes(block.offset, sizeof block.header));
+    if (file_size - offset > kMaxFollowedSize ||
+        decode_block_header(bytes, file_.header, block.offset, block.header) != DecodeStatus::kOk) {
+      CURLEW_ASSIGN_OR_RETURN(last, search_blocks(file_size, [](const auto& search) {
+                                return search.find_last_block();
+                              }));
+      return last && last->offset >= offset ? last : std::nullopt;
+    }
+    last = block.get_end_offset() <= file_size ? block : last;
+  }
+  return last;
+}
+
+Result<> StampDirectory::scan_files() {
+  // A second change within the resolution of the file system's times leaves the time the same.
+  constexpr std::chrono::seconds kTimeResolution{2};
+  std::error_code error;
+  const auto change_time = std::filesystem::last_write_time(path_, error);
+  const auto now = std::chrono::steady_clock::now();
+  if (std::exchange(change_time_, change_time) != change_time) {
+    change_seen_time_ = now;
+  } else if (is_scan_final_ && !error) {
+    return {};
+  }
+  is_scan_final_ = false;
+  // A pass can miss both names of a file that is renamed during it, but a file is renamed once.
+  std::set<std::string> names;
+  for (int pass = 0; pass < 2 && !error; ++pass) {
+    for (std::filesystem::directory_iterator entry(path_, error), end; !error && entry != end;
+         entry.increment(error)) {
+      if (std::string name = entry->path().filename();
+          name.ends_with(".stamps") && !name.starts_with('.')) {
+        names.insert(std::move(name));
+      }
+    }
+  }
+  if (error) {
+    return make_failure("{}: cannot list the directory: {}", path_.string(), error.message());
+  }
+  // Only a rotated file's name is never reused.
+  std::map<std::string, FileHeader> known_headers;
+  for (auto& [id, file] : std::exchange(files_, {})) {
+    if (file.header.file_number != FileHeader::kNoFileNumber) {
+      known_headers.emplace(std::move(file.name), file.header);
+    }
+  }
+  problems_.clear();
+  is_scan_final_ = now - change_seen_time_ > kTimeResolution;
+  for (const std::string& name : names) {
+    add_file(name, known_headers);
+  }
+  is_scan_final_ = is_scan_final_ && problems_.empty();
+  return {};
+}
+
+void StampDirectory::add_file(const std::string& name,
+                              const std::map<std::string, FileHeader>& known) {
+  ListedFile file{name};
+  if (const auto entry = known.find(name); entry != known.end()) {
+    file.header = entry->second;
+  } else if (!is_stamp_file_name(name)) {
+    problems_.emplace_back("a file's name has a backslash or a control character");
+    return;
+  } else if (const auto opened = open_stamp_file(path_, name); !opened) {
+    problems_.push_back(fmt::format("{}: {}", name, opened.error().message));
+    return;
+  } else if (!opened->header) {
+    is_scan_final_ = false;
+    return;
+  } else {
+    file = {opened->name, *opened->header};
+  }
+  const auto read_size = [this](const ListedFile& other) {
+    std::error_code error;
+    const std::uintmax_t size = std::filesystem::file_size(path_ / other.name, error);
+    return error ? 0 : size;
+  };
+  // A copy of a growing file is shorter than the original, and a previous name has no file.
+  if (const auto [entry, is_new] = files_.emplace(file.get_id(), file); !is_new) {
+    is_scan_final_ = false;
+    entry->second = read_size(file) > read_size(entry->second) ? file : entry->second;
+  }
+}
+
+}  // namespace curlew

@@ -1,0 +1,93 @@
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "platform/file_descriptor.h"
+#include "stamp_format/block_search.h"
+#include "stamp_source/source_listing.h"
+
+namespace curlew {
+
+/// Opens a regular file for reading, without following a symbolic link in the place of `name`.
+/// Returns a closed descriptor if it does not exist.
+[[nodiscard]] Result<FileDescriptor> open_regular_file(int directory_descriptor,
+                                                       const std::string& name);
+
+/// Fills `destination`, unless the file ends first. Returns the size read.
+[[nodiscard]] Result<std::size_t> read_at_offset(const FileDescriptor& file, std::uint64_t offset,
+                                                 std::span<std::byte> destination);
+
+/// Returns the names that a file which was seen as `name` can have now, in the order to try them.
+/// `is_recent` means that it is probably still open.
+[[nodiscard]] std::vector<std::string> list_possible_names(const std::string& name, bool is_recent);
+
+/// A stamp file on this host, which may be growing.
+class LocalStampFile {
+ public:
+  /// Returns std::nullopt if no file with `file.header` has the name, or its final one.
+  [[nodiscard]] static Result<std::optional<LocalStampFile>> open(
+      const std::filesystem::path& directory, const ListedFile& file);
+
+  /// Returns whether the writer holds its lock. A file without the lock has its final size.
+  [[nodiscard]] bool is_writer_alive() const;
+  [[nodiscard]] Result<std::uint64_t> read_size() const;
+  [[nodiscard]] Result<> sync_file() const;
+
+  /// Returns fewer bytes at the end of the file. They are valid until the next call.
+  [[nodiscard]] Result<stamp_format::Bytes> read_bytes(std::uint64_t offset, std::size_t size);
+  /// Returns the first valid block header from `offset` on.
+  [[nodiscard]] Result<std::optional<stamp_format::LocatedBlock>> find_next_block(
+      std::uint64_t offset, std::uint64_t file_size);
+  /// Returns the last whole block, if it starts at or after `offset`.
+  [[nodiscard]] Result<std::optional<stamp_format::LocatedBlock>> find_last_block(
+      std::uint64_t offset, std::uint64_t file_size);
+
+  [[nodiscard]] const ListedFile& get_file() const { return file_; }
+
+ private:
+  LocalStampFile(std::filesystem::path directory, ListedFile file, FileDescriptor descriptor)
+      : directory_(std::move(directory)),
+        file_(std::move(file)),
+        descriptor_(std::move(descriptor)) {}
+
+  Result<std::optional<stamp_format::LocatedBlock>> search_blocks(std::uint64_t file_size,
+                                                                  const auto& search);
+
+  std::filesystem::path directory_;
+  ListedFile file_;
+  FileDescriptor descriptor_;
+  std::vector<std::byte> buffer_;
+};
+
+/// The stamp files of one directory on this host.
+class StampDirectory {
+ public:
+  explicit StampDirectory(std::filesystem::path path) : path_(std::move(path)) {}
+
+  /// Afterwards, get_files() has every file that existed throughout the call. Does little if the
+  /// directory has not changed.
+  [[nodiscard]] Result<> scan_files();
+
+  [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
+  [[nodiscard]] const std::map<StampFileId, ListedFile>& get_files() const { return files_; }
+  /// Returns a message for each file with a stamp file's name whose header cannot be read.
+  [[nodiscard]] const std::vector<std::string>& get_problems() const { return problems_; }
+
+ private:
+  /// Adds the file to `files_` or to `problems_`.
+  void add_file(const std::string& name,
+                const std::map<std::string, stamp_format::FileHeader>& known);
+
+  std::filesystem::path path_;
+  std::map<StampFileId, ListedFile> files_;
+  std::vector<std::string> problems_;
+  std::filesystem::file_time_type change_time_;
+  std::chrono::steady_clock::time_point change_seen_time_;
+  bool is_scan_final_ = false;  ///< It holds for as long as the directory has `change_time_`.
+};
+
+}  // namespace curlew

@@ -1,0 +1,195 @@
+#include "stamp_source/stamp_index.h"
+
+#include <algorithm>
+#include <climits>
+#include <limits>
+
+#include "common/text.h"
+
+namespace curlew {
+namespace {
+
+constexpr std::size_t kMaxGapCount = 32;
+/// Bounds the memory that one source's listing takes in a merger.
+constexpr std::size_t kMaxListedRangeCount = 4096;
+
+std::int64_t divide_rounding_down(std::int64_t value, std::int64_t divisor) {
+  return value / divisor - (value % divisor < 0 ? 1 : 0);
+}
+
+std::int64_t saturate_time(__int128_t time_ns) {
+  return static_cast<std::int64_t>(std::clamp<__int128_t>(
+      time_ns, std::numeric_limits<std::int64_t>::min(), std::numeric_limits<std::int64_t>::max()));
+}
+
+StreamInterval unite_intervals(const StreamInterval& left, const StreamInterval& right) {
+  return {std::min(left.begin_ns, right.begin_ns), std::max(left.end_ns, right.end_ns)};
+}
+
+/// Sorts `values`, and drops each one for which `extend(previous, value)` returns true.
+template <typename Value>
+void sort_and_unite(std::vector<Value>& values, const auto& extend) {
+  std::ranges::sort(values);
+  std::size_t count = 0;
+  for (const Value& value : values) {
+    if (count == 0 || !extend(values[count - 1], value)) {
+      values[count++] = value;
+    }
+  }
+  values.resize(count);
+}
+
+}  // namespace
+
+std::int64_t get_cell_number(std::int64_t time_ns) {
+  return divide_rounding_down(time_ns, kIndexIntervalNs);
+}
+
+std::int64_t get_page_number(std::int64_t cell_number) {
+  return divide_rounding_down(cell_number, kPageCellCount);
+}
+
+StreamInterval get_cell_interval(std::int64_t first_cell, std::int64_t last_cell) {
+  return {saturate_time(__int128_t{first_cell} * kIndexIntervalNs),
+          saturate_time((__int128_t{last_cell} + 1) * kIndexIntervalNs)};
+}
+
+std::int64_t add_saturating(std::int64_t time_ns, std::int64_t duration_ns) {
+  return saturate_time(__int128_t{time_ns} + duration_ns);
+}
+
+std::string format_page_name(std::int64_t page_number) {
+  return fmt::format("page.{}", page_number);
+}
+
+bool is_stamp_file_name(std::string_view name) {
+  return name.ends_with(".stamps") && !name.starts_with('.') && name.size() <= NAME_MAX &&
+         std::ranges::none_of(name, [](char character) {
+           return character == '/' || character == '\\' || is_control_character(character);
+         });
+}
+
+void IndexedFile::update_file(const ListedFile& newer) {
+  file.name = newer.name;
+  file.header = newer.header;
+  if (newer.reference.has_value() || newer.initial_time_ns != stamp_format::kNoTimeNs) {
+    file = newer;
+  }
+}
+
+void IndexedFile::normalize_entries() {
+  sort_and_unite(entries, [](IndexEntry& previous, const IndexEntry& entry) {
+    const bool touches =
+        entry.cell_number == previous.cell_number && entry.begin_offset <= previous.end_offset;
+    previous.end_offset = std::max(previous.end_offset, touches ? entry.end_offset : 0);
+    return touches;
+  });
+}
+
+void StampIndex::add_gap(const StreamInterval& interval) {
+  if (interval.begin_ns >= interval.end_ns) {
+    return;
+  }
+  gaps.push_back(interval);
+  sort_and_unite(gaps, [](StreamInterval& previous, const StreamInterval& gap) {
+    const bool touches = gap.begin_ns <= previous.end_ns;
+    previous = touches ? unite_intervals(previous, gap) : previous;
+    return touches;
+  });
+  if (gaps.size() > kMaxGapCount) {
+    gaps[1].begin_ns = gaps[0].begin_ns;
+    gaps.erase(gaps.begin());
+  }
+}
+
+void StampIndex::add_late_change(const StreamInterval& interval) {
+  late_changes.push_back({++version.late_change_count, interval});
+  if (late_changes.size() > kMaxLateChangeCount) {
+    late_changes[1].interval = unite_intervals(late_changes[0].interval, late_changes[1].interval);
+    late_changes.erase(late_changes.begin());
+  }
+}
+
+bool StampIndex::has_page(std::int64_t page_number) const {
+  const auto run = std::ranges::lower_bound(pages, page_number, {}, &PageRun::last);
+  return run != pages.end() && run->first <= page_number;
+}
+
+void StampIndex::add_page(std::int64_t page_number) {
+  pages.push_back({page_number, page_number});
+  sort_and_unite(pages, [](PageRun& previous, const PageRun& run) {
+    const bool touches = run.first <= previous.last + 1;
+    previous.last = touches ? std::max(previous.last, run.last) : previous.last;
+    return touches;
+  });
+}
+
+void StampIndex::remove_page(std::int64_t page_number) {
+  if (has_page(page_number)) {
+    const auto run = std::ranges::lower_bound(pages, page_number, {}, &PageRun::last);
+    const PageRun earlier{std::exchange(run->first, page_number + 1), page_number - 1};
+    pages.insert(run, earlier);
+    std::erase_if(pages, [](const PageRun& other) { return other.first > other.last; });
+  }
+}
+
+std::vector<std::int64_t> StampIndex::find_pages(const StreamInterval& interval,
+                                                 std::size_t max_count) const {
+  std::vector<std::int64_t> numbers;
+  const std::int64_t end_ns = std::min(interval.end_ns, paged_end_ns);
+  if (interval.begin_ns < end_ns) {
+    const std::int64_t first = get_page_number(get_cell_number(interval.begin_ns));
+    const std::int64_t last = get_page_number(get_cell_number(end_ns - 1));
+    for (const PageRun& run : pages) {
+      for (std::int64_t number = std::max(first, run.first);
+           number <= std::min(last, run.last) && numbers.size() < max_count; ++number) {
+        numbers.push_back(number);
+      }
+    }
+  }
+  return numbers;
+}
+
+void StampIndex::add_files(const std::map<StampFileId, IndexedFile>& other) {
+  for (const auto& [id, added] : other) {
+    IndexedFile& target = files[id];
+    target.update_file(added.file);
+    target.entries.insert(target.entries.end(), added.entries.begin(), added.entries.end());
+    target.normalize_entries();
+  }
+}
+
+Result<SourceListing> select_interval(const StampIndex& index, const StreamInterval& interval) {
+  SourceListing listing{.version = index.version,
+                        .watermark_ns = index.watermark_ns,
+                        .max_time_ns = index.max_time_ns,
+                        .late_changes = index.late_changes};
+  if (interval.begin_ns >= interval.end_ns) {
+    return listing;
+  }
+  listing.has_gap = std::ranges::any_of(
+      index.gaps, [&interval](const StreamInterval& gap) { return gap.overlaps(interval); });
+  for (const auto& [id, indexed] : index.files) {
+    IndexedFile selected;
+    for (const IndexEntry& entry : indexed.entries) {
+      if (get_cell_interval(entry.cell_number, entry.cell_number).overlaps(interval)) {
+        selected.entries.push_back({0, entry.begin_offset, entry.end_offset});
+      }
+    }
+    selected.normalize_entries();
+    if (listing.ranges.size() + listing.unfinished_file_names.size() + selected.entries.size() >
+        kMaxListedRangeCount) {
+      return make_failure("the interval has more than {} ranges", kMaxListedRangeCount);
+    }
+    for (const IndexEntry& entry : selected.entries) {
+      if (entry.end_offset == 0) {
+        listing.unfinished_file_names.push_back(indexed.file.name);
+      } else {
+        listing.ranges.push_back({indexed.file, entry.begin_offset, entry.end_offset});
+      }
+    }
+  }
+  return listing;
+}
+
+}  // namespace curlew

@@ -1,0 +1,101 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "common/byte_stream.h"
+#include "common/result.h"
+#include "stamp_source/source_listing.h"
+
+// A source's index maps cells of time to byte ranges of its files. The listing has the recent
+// entries, and pages have the older ones.
+//
+// Invariant: the index is the union of the listing and of the pages that it names, if each page was
+// read after it and has no higher sequence number. A union is idempotent, so an entry may be in
+// both.
+
+namespace curlew {
+
+inline constexpr const char* kIndexDirectoryName = "curlew-index";
+inline constexpr const char* kListingName = "listing";
+inline constexpr std::size_t kMaxIndexFileSize = std::size_t{1} << 20;
+inline constexpr std::int64_t kPageCellCount = 300;
+inline constexpr std::size_t kMaxLateChangeCount = 32;
+
+/// These round down, and get_cell_interval() saturates.
+[[nodiscard]] std::int64_t get_cell_number(std::int64_t time_ns);
+[[nodiscard]] std::int64_t get_page_number(std::int64_t cell_number);
+[[nodiscard]] StreamInterval get_cell_interval(std::int64_t first_cell, std::int64_t last_cell);
+[[nodiscard]] std::int64_t add_saturating(std::int64_t time_ns, std::int64_t duration_ns);
+
+[[nodiscard]] std::string format_page_name(std::int64_t page_number);
+
+/// Returns whether a listing may have `name`: it ends in ".stamps", is not hidden, and has no
+/// separator or control character.
+[[nodiscard]] bool is_stamp_file_name(std::string_view name);
+
+struct IndexEntry {
+  std::int64_t cell_number = 0;
+  // Both are 0 in the entry that marks a writer's end without its last block.
+  std::uint64_t begin_offset = 0;
+  std::uint64_t end_offset = 0;
+
+  auto operator<=>(const IndexEntry&) const = default;
+};
+
+struct IndexedFile {
+  ListedFile file;
+  std::vector<IndexEntry> entries;
+
+  /// Takes the name, and a placement of counter events if `newer` has one.
+  void update_file(const ListedFile& newer);
+  /// Sorts the entries, and unites those of one cell that touch.
+  void normalize_entries();
+
+  bool operator==(const IndexedFile&) const = default;
+};
+
+/// Page numbers from `first` to `last`, inclusive.
+struct PageRun {
+  std::int64_t first = 0;
+  std::int64_t last = 0;
+
+  auto operator<=>(const PageRun&) const = default;
+};
+
+/// The contents of the listing. A page uses `version.index_id`, `sequence_number` and `files`.
+struct StampIndex {
+  ListingVersion version;
+  /// Counts the listings. A page has that of the latest listing from which it took entries.
+  std::uint64_t sequence_number = 0;
+  std::int64_t watermark_ns = stamp_format::kNoTimeNs;
+  std::int64_t max_time_ns = stamp_format::kNoTimeNs;
+  std::int64_t paged_end_ns = stamp_format::kNoTimeNs;  ///< No page has a later entry.
+  std::vector<PageRun> pages;
+  std::vector<StreamInterval> gaps;
+  std::vector<LateChange> late_changes;
+  std::map<StampFileId, IndexedFile> files;
+
+  // These keep their lists sorted and short, by uniting the oldest elements.
+  void add_gap(const StreamInterval& interval);
+  void add_late_change(const StreamInterval& interval);
+
+  [[nodiscard]] bool has_page(std::int64_t page_number) const;
+  void add_page(std::int64_t page_number);
+  void remove_page(std::int64_t page_number);
+  /// Returns the first `max_count` pages that may have entries of `interval`.
+  [[nodiscard]] std::vector<std::int64_t> find_pages(const StreamInterval& interval,
+                                                     std::size_t max_count) const;
+
+  /// Adds the entries of `other`.
+  void add_files(const std::map<StampFileId, IndexedFile>& other);
+
+  bool operator==(const StampIndex&) const = default;
+};
+
+/// Returns what `index`, with the entries of its pages added, has for `interval`.
+[[nodiscard]] Result<SourceListing> select_interval(const StampIndex& index,
+                                                    const StreamInterval& interval);
+
+}  // namespace curlew

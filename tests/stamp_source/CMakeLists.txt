@@ -1,0 +1,1 @@
+curlew_add_test(stamp_source_test curlew_stamp_source)

@@ -1,0 +1,286 @@
+#include <gmock/gmock.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <fstream>
+
+#include "stamp_source/index_codec.h"
+#include "stamp_source/published_directory.h"
+#include "support/fixture_file.h"
+
+namespace curlew {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using PublisherTest = PublishedDirectory;
+
+constexpr std::int64_t get_time_ns(double seconds) {
+  return kStartNs + static_cast<std::int64_t>(seconds * kSecondNs);
+}
+
+constexpr StreamInterval get_second(int second) {
+  return {get_time_ns(second), get_time_ns(second + 1)};
+}
+
+/// Writes one synced event in the middle of each second, with the second as its identifier.
+void write_seconds(ManualWriter& writer, int first, int last) {
+  for (int second = first; second <= last; ++second) {
+    writer.write_events({{second, get_time_ns(second + 0.5)}});
+    writer.record_progress(get_time_ns(second + 1.05));
+  }
+}
+
+TEST_F(PublisherTest, ListsOnlySyncedBlocksOfALiveWriter) {
+  ManualWriter writer(get_path("feed.stamps"));
+  write_seconds(writer, 0, 0);
+  writer.write_events({{1, get_time_ns(1.5)}});
+  publish(get_time_ns(9));
+  EXPECT_EQ(list_interval({}).watermark_ns, get_time_ns(1));
+  EXPECT_THAT(fetch_events({get_time_ns(0), get_time_ns(9)}), ElementsAre(0));
+}
+
+TEST_F(PublisherTest, NewWriterHoldsTheWatermarkUntilItHasOne) {
+  publish(get_time_ns(1));
+  const ManualWriter writer(get_path("feed.stamps"));
+  publish(get_time_ns(5));
+  EXPECT_EQ(list_interval({}).watermark_ns, get_time_ns(1));
+}
+
+TEST_F(PublisherTest, ListsTheUnsyncedBlocksOfADeadWriterAndNamesIt) {
+  {
+    ManualWriter writer(get_path("feed.stamps"), 1 << 20);
+    write_seconds(writer, 0, 0);
+    writer.write_events({{1, get_time_ns(1.5)}});
+    publish(get_time_ns(9));
+  }
+  std::ofstream(get_path("feed.00000000.open.stamps"), std::ios::app) << "partial block";
+  publish(get_time_ns(9));
+  const SourceListing listing = list_interval(get_second(1));
+  EXPECT_TRUE(listing.is_complete(get_second(1)));
+  EXPECT_THAT(listing.late_changes, IsEmpty());
+  EXPECT_THAT(listing.unfinished_file_names, ElementsAre("feed.00000000.open.stamps"));
+  EXPECT_THAT(fetch_events(get_second(1)), ElementsAre(1));
+}
+
+TEST_F(PublisherTest, ForkedChildDoesNotKeepADeadWriterAlive) {
+  std::array<int, 2> pipe{};
+  ASSERT_EQ(::pipe(pipe.data()), 0);
+  auto writer = std::make_unique<ManualWriter>(get_path("feed.stamps"));
+  const pid_t child = ::fork();
+  if (child == 0) {
+    ::close(pipe[1]);
+    char byte = 0;
+    ::_exit(static_cast<int>(::read(pipe[0], &byte, 1)));
+  }
+  writer.reset();
+  publish(get_time_ns(5));
+  EXPECT_EQ(list_interval({}).watermark_ns, get_time_ns(5));
+  ::close(pipe[0]);
+  ::close(pipe[1]);
+  ::waitpid(child, nullptr, 0);
+}
+
+TEST_F(PublisherTest, FetchesAFileThatWasRenamedAfterItsListing) {
+  ManualWriter writer(get_path("feed.stamps"), 1 << 20);
+  write_seconds(writer, 0, 0);
+  publish(get_time_ns(9));
+  const SourceListing listing = list_interval(get_second(0));
+  writer.finish_series();
+  EXPECT_THAT(fetch_events(listing, get_second(0)), ElementsAre(0));
+  EXPECT_THAT(fetch_events(listing, get_second(0)), ElementsAre(0));
+}
+
+TEST_F(PublisherTest, LateEventAddsOnlyItsOwnBlockToAnOldInterval) {
+  ManualWriter writer(get_path("feed.stamps"));
+  write_seconds(writer, 0, 99);
+  publish(get_time_ns(200));
+  writer.write_events({{1000, get_time_ns(100.5)}, {1001, get_time_ns(3.55)}});
+  writer.record_progress(get_time_ns(101));
+  publish(get_time_ns(200));
+  const SourceListing listing = list_interval(get_second(3));
+  EXPECT_THAT(listing.late_changes,
+              ElementsAre(LateChange{1, {get_time_ns(3.5), get_time_ns(3.5) + kIndexIntervalNs}}));
+  EXPECT_EQ(listing.ranges.size(), 2);
+  EXPECT_THAT(fetch_events(get_second(3)), ElementsAre(3, 1001));
+  EXPECT_EQ(list_interval(get_second(50)).ranges.size(), 1);
+}
+
+TEST_F(PublisherTest, ListingStaysSmallForHours) {
+  ManualWriter writer(get_path("feed.stamps"));
+  constexpr std::int64_t kCellCount = 2 * 36'000;
+  for (std::int64_t cell = 0; cell < kCellCount; ++cell) {
+    writer.write_events({{cell, kStartNs + cell * kIndexIntervalNs + 5'000'000}});
+  }
+  writer.finish_series();
+  publish(get_time_ns(7200));
+  publish(get_time_ns(7200));
+  EXPECT_LT(std::filesystem::file_size(get_path("curlew-index/listing")), 1024);
+  EXPECT_EQ(list_interval(get_second(1234)).ranges.size(), 1);
+  EXPECT_EQ(fetch_events(get_second(1234)).size(), 10);
+}
+
+TEST_F(PublisherTest, EmptyDiskGivesANewIndexWithAGapBeforeItsStart) {
+  publish(get_time_ns(5));
+  const SourceListing before = list_interval(get_second(1));
+  std::filesystem::remove_all(get_path("curlew-index"));
+  restart_publisher(get_time_ns(7));
+  publish(get_time_ns(9));
+  EXPECT_TRUE(before.is_complete(get_second(1)));
+  EXPECT_NE(list_interval({}).version.index_id, before.version.index_id);
+  EXPECT_TRUE(list_interval(get_second(6)).has_gap);
+  EXPECT_TRUE(list_interval(get_second(7)).is_complete(get_second(7)));
+}
+
+TEST_F(PublisherTest, DamagedBlockIsAGapAndTheOthersAreListed) {
+  ManualWriter writer(get_path("feed.stamps"));
+  write_seconds(writer, 0, 2);
+  const auto offset =
+      static_cast<std::streamoff>(std::filesystem::file_size(get_path("feed.stamps")));
+  write_seconds(writer, 3, 8);
+  std::fstream(get_path("feed.stamps")).seekp(offset + 115) << "damage";
+  EXPECT_THAT(publish(get_time_ns(9)).warnings, ElementsAre(HasSubstr("the block is damaged")));
+  EXPECT_TRUE(list_interval(get_second(3)).has_gap);
+  EXPECT_TRUE(list_interval(get_second(1)).is_complete(get_second(1)));
+  EXPECT_TRUE(list_interval(get_second(7)).is_complete(get_second(7)));
+  EXPECT_THAT(fetch_events({get_time_ns(0), get_time_ns(9)}), ElementsAre(0, 1, 2, 4, 5, 6, 7, 8));
+}
+
+TEST_F(PublisherTest, FileThatWasDeletedWhileThePublisherWasDownIsAGap) {
+  ManualWriter writer(get_path("feed.stamps"));
+  write_seconds(writer, 0, 0);
+  publish(get_time_ns(1));
+  write_seconds(writer, 1, 3);
+  writer.finish_series();
+  std::filesystem::remove(get_path("feed.stamps"));
+  restart_publisher();
+  publish(get_time_ns(5));
+  publish(get_time_ns(9));
+  EXPECT_TRUE(list_interval(get_second(3)).has_gap);
+  EXPECT_TRUE(list_interval(get_second(7)).is_complete(get_second(7)));
+}
+
+TEST_F(PublisherTest, PagesOfDeletedFilesBecomeAGap) {
+  ManualWriter writer(get_path("feed.stamps"));
+  write_seconds(writer, 0, 99);
+  writer.finish_series();
+  publish(get_time_ns(200));
+  std::filesystem::remove(get_path("feed.stamps"));
+  const ListedRange range = list_interval(get_second(5)).ranges.at(0);
+  const auto fetched =
+      sources_->fetch_ranges(std::array{RangeRequest{0, &range}}, 4096, get_distant_deadline());
+  EXPECT_EQ(fetched.results[0].error().kind, ErrorKind::kBadInput);
+  for (int update = 0; update < 100; ++update) {
+    publish(get_time_ns(200));
+  }
+  EXPECT_TRUE(list_interval(get_second(5)).has_gap);
+  EXPECT_FALSE(std::filesystem::exists(
+      get_path("curlew-index") / format_page_name(get_page_number(get_cell_number(kStartNs)))));
+}
+
+TEST_F(PublisherTest, UnreadableFileHoldsTheWatermark) {
+  publish(get_time_ns(1));
+  directory_.write_file("old.stamps", std::string(200, 'x'));
+  directory_.write_file("unwritten.stamps", std::string(200, '\0'));
+  EXPECT_THAT(publish(get_time_ns(5)).warnings, ElementsAre(HasSubstr("old.stamps")));
+  EXPECT_EQ(list_interval({}).watermark_ns, get_time_ns(1));
+  std::filesystem::remove(get_path("old.stamps"));
+  publish(get_time_ns(5));
+  EXPECT_EQ(list_interval({}).watermark_ns, get_time_ns(5));
+}
+
+TEST_F(PublisherTest, CounterEventsWaitForTheRefinedReferencePoint) {
+  ManualWriter writer(get_path("feed.stamps"));
+  writer.write_events({{7, 100 * kSecondNs}}, stamp_format::EventKind::kCounter);
+  writer.set_reference({103 * kSecondNs, get_time_ns(5.5), 900'000});
+  writer.record_progress(get_time_ns(5.5));
+  publish(get_time_ns(9));
+  EXPECT_THAT(list_interval(get_second(2)).ranges, IsEmpty());
+  EXPECT_FALSE(list_interval(get_second(2)).is_complete(get_second(2)));
+  writer.set_reference({103 * kSecondNs, get_time_ns(5.5), 40});
+  writer.record_progress(get_time_ns(8));
+  publish(get_time_ns(9));
+  EXPECT_EQ(+list_interval(get_second(2)).ranges.at(0).file.reference.rate_ppb, 40);
+  EXPECT_THAT(fetch_events(get_second(2)), ElementsAre(7));
+}
+
+TEST_F(PublisherTest, CounterEventsWithoutAnyEstimateAreListedAtTheHostsWatermark) {
+  ManualWriter writer(get_path("feed.stamps"));
+  writer.write_events({{7, 100 * kSecondNs}}, stamp_format::EventKind::kCounter);
+  writer.finish_series();
+  publish(get_time_ns(4.5));
+  EXPECT_EQ(list_interval(get_second(4)).ranges.at(0).file.initial_time_ns, get_time_ns(4.5));
+}
+
+TEST_F(PublisherTest, RefusesASecondPublisher) {
+  EXPECT_THAT(StampPublisher::open(get_path(), {}).error().message, HasSubstr("another publisher"));
+}
+
+TEST_F(PublisherTest, OmitsTheLargestSourcesPastTheMemoryLimit) {
+  ManualWriter writer(get_path("feed.stamps"));
+  write_seconds(writer, 0, 9);
+  publish(get_time_ns(20));
+  const ListedRange small = list_interval(get_second(0)).ranges.at(0);
+  const ListedRange large = list_interval({get_time_ns(0), get_time_ns(9)}).ranges.at(0);
+  const auto sources = SourceSet::create({get_path(), get_path()}, {}).value();
+  const FetchedRanges fetched =
+      sources->fetch_ranges(std::array<RangeRequest, 2>{{{0, &large}, {1, &small}}},
+                            large.get_size(), get_distant_deadline());
+  EXPECT_THAT(fetched.results[0].error().message, HasSubstr("do not fit"));
+  EXPECT_EQ(fetched.results[1].value().size(), small.get_size());
+}
+
+TEST_F(PublisherTest, DoesNotFollowALinkOutOfTheDirectory) {
+  ManualWriter writer(get_path("feed.stamps"));
+  write_seconds(writer, 0, 0);
+  publish(get_time_ns(9));
+  const ListedRange range = list_interval(get_second(0)).ranges.at(0);
+  const TemporaryDirectory other;
+  std::filesystem::rename(get_path("feed.stamps"), other.get_path() / "feed.stamps");
+  std::filesystem::create_symlink(other.get_path() / "feed.stamps", get_path("feed.stamps"));
+  EXPECT_FALSE(
+      sources_->fetch_ranges(std::array{RangeRequest{0, &range}}, 4096, get_distant_deadline())
+          .results[0]);
+}
+
+StampIndex make_example_index(const std::string& name) {
+  StampIndex index{.version = {7, 1},
+                   .sequence_number = 9,
+                   .watermark_ns = get_time_ns(70),
+                   .max_time_ns = get_time_ns(70.25),
+                   .paged_end_ns = get_time_ns(60),
+                   .pages = {{60'000'000, 60'000'001}},
+                   .gaps = {{stamp_format::kNoTimeNs, kStartNs}},
+                   .late_changes = {{1, get_second(3)}}};
+  const ListedFile file{
+      name, seal_file_header(stamp_format::FileHeader{.writer_id = 5}), {1, kStartNs, -3}};
+  index.files[file.get_id()] = {
+      file, {{18'000'000'700, 128, 900}, {18'000'000'702, 0, 0}, {18'000'000'702, 700, 1500}}};
+  return index;
+}
+
+TEST(IndexCodecTest, ReadsAndWritesVersion1) {
+  const Bytes bytes = read_fixture("stamp_source/fixtures/listing-1");
+  EXPECT_EQ(decode_stamp_index(bytes).value(), make_example_index("feed.stamps"));
+  EXPECT_EQ(encode_stamp_index(make_example_index("feed.stamps")), bytes);
+}
+
+TEST(IndexCodecTest, RejectsEveryChangedByte) {
+  Bytes bytes = encode_stamp_index(make_example_index("feed.stamps"));
+  for (std::uint8_t& byte : bytes) {
+    byte ^= 1;
+    EXPECT_FALSE(decode_stamp_index(bytes));
+    byte ^= 1;
+  }
+}
+
+TEST(IndexCodecTest, RejectsNamesThatCouldLeaveTheDirectory) {
+  for (const std::string name : {"../b/feed.stamps", "/feed.stamps", "..", "..\\feed.stamps",
+                                 "key.pem", "a\nb.stamps", ""}) {
+    EXPECT_FALSE(decode_stamp_index(encode_stamp_index(make_example_index(name)))) << name;
+  }
+}
+
+}  // namespace
+}  // namespace curlew
