@@ -1,3 +1,3 @@
 curlew_add_program(curlewctl curlew_audit curlew_cli curlew_daemon curlew_host curlew_status
-                   curlew_stream curlew_survey curlew_tbb)
+                   curlew_stamp_source curlew_stream curlew_survey curlew_tbb)
 install(TARGETS curlewctl)

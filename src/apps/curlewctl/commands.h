@@ -23,6 +23,7 @@ void add_survey_command(Command& program, const GlobalOptions& global);
 void add_accept_jump_command(Command& program, const GlobalOptions& global);
 void add_metrics_command(Command& program, const GlobalOptions& global);
 void add_audit_command(Command& program, const GlobalOptions& global);
+void add_publish_command(Command& program, const GlobalOptions& global);
 void add_replay_command(Command& program);
 void add_restamp_command(Command& program);
 void add_merge_command(Command& program, const GlobalOptions& global);

@@ -18,6 +18,7 @@ void define_program(Command& program) {
   add_accept_jump_command(program, options);
   add_metrics_command(program, options);
   add_merge_command(program, options);
+  add_publish_command(program, options);
   add_replay_command(program);
   add_audit_command(program, options);
   add_restamp_command(program);
