@@ -1,0 +1,1 @@
+curlew_add_program(stream_load curlew_cli curlew_stamp_source)
