@@ -4,6 +4,8 @@
 #include <chrono>
 #include <cstring>
 #include <map>
+#include <optional>
+#include <span>
 
 #include "workload.h"
 
@@ -46,8 +48,9 @@ class StreamChecker {
       const stamp_format::RecordedEvent expected = source.workload.get_event(source.next_index++);
       if (record.event_id != expected.event_id || record.stamp != expected.stamp ||
           record.is_synchronized != 1 || source.column.value_or(record.source) != record.source) {
-        return make_failure("expected event {:x} at {}, got {:x} at {} from source {}", expected.event_id,
-                            expected.stamp.time_ns, record.event_id, record.stamp.time_ns, record.source);
+        return make_failure("expected event {:x} at {}, got {:x} at {} from source {}",
+                            expected.event_id, expected.stamp.time_ns, record.event_id,
+                            record.stamp.time_ns, record.source);
       }
       source.column = record.source;
       last_time_ns_ = record.stamp.time_ns;
@@ -101,7 +104,8 @@ Result<int> check_stream(const CheckOptions& options, const WorkloadOptions& wor
   std::vector<OutputRecord> records(8192);
   char* const buffer = reinterpret_cast<char*>(records.data());
   std::size_t size = 0;
-  while (const ssize_t count = ::read(STDIN_FILENO, buffer + size, records.size() * sizeof(OutputRecord) - size)) {
+  while (const ssize_t count =
+             ::read(STDIN_FILENO, buffer + size, records.size() * sizeof(OutputRecord) - size)) {
     if (count < 0) {
       return make_errno_failure("cannot read standard input");
     }

@@ -21,8 +21,9 @@ Result<> measure_phase(std::string_view name, std::size_t request_count, const a
   const std::clock_t start = std::clock();
   CURLEW_ASSIGN_OR_RETURN(const std::uint64_t byte_count, action());
   const double seconds = static_cast<double>(std::clock() - start) / CLOCKS_PER_SEC;
-  fmt::print("{}: {} requests, {:.1f} MB, {:.3f} s of CPU time, {:.1f} us each\n", name, request_count,
-             static_cast<double>(byte_count) / 1e6, seconds, seconds * 1e6 / static_cast<double>(request_count));
+  fmt::print("{}: {} requests, {:.1f} MB, {:.3f} s of CPU time, {:.1f} us each\n", name,
+             request_count, static_cast<double>(byte_count) / 1e6, seconds,
+             seconds * 1e6 / static_cast<double>(request_count));
   return {};
 }
 
@@ -75,7 +76,8 @@ void add_fetch_command(Command& program, const WorkloadOptions& workload) {
   auto& options = command.make_options<FetchOptions>();
   command.add_option("--sources", options.sources_path, "As for curlewctl stream").set_required();
   command.add_option("--ca-file", options.sources.credentials.ca_path, "As for curlewctl stream");
-  command.add_option("--cert-file", options.sources.credentials.certificate_path, "As for curlewctl stream");
+  command.add_option("--cert-file", options.sources.credentials.certificate_path,
+                     "As for curlewctl stream");
   command.add_option("--slice-length", options.slice_length, "As for curlewctl stream");
   command.add_option("--duration", options.duration, "Time to retrieve");
   command.set_action([&options, &workload] { return fetch_slices(options, workload); });

@@ -39,7 +39,8 @@ class SimulatedHost {
     publisher_ = get_value(StampPublisher::open(directory, {}));
     publish_files(stamp_format::kNoTimeNs);
     if (!is_new) {
-      const auto listings = get_value(SourceSet::create({directory}, {}))
+      const auto listings =
+          get_value(SourceSet::create({directory}, {}))
               ->list_sources(std::array{std::size_t{0}}, {}, {}, SourceSet::Deadline::max());
       next_index_ = workload.count_events_before(get_value(listings[0]).max_time_ns + 1);
     }
@@ -120,7 +121,8 @@ Result<int> generate_sources(const GenerateOptions& options, const WorkloadOptio
   const auto run_thread = [&](std::uint32_t thread_index) {
     std::deque<SimulatedHost> hosts;
     const std::uint32_t end = (thread_index + 1) * options.local_count / options.thread_count;
-    for (std::uint32_t index = thread_index * options.local_count / options.thread_count; index < end; ++index) {
+    for (std::uint32_t index = thread_index * options.local_count / options.thread_count;
+         index < end; ++index) {
       hosts.emplace_back(options.directory / std::to_string(options.first_name + index),
                          sources.at(options.first_source + index));
       if (!options.is_live) {
@@ -147,7 +149,8 @@ Result<int> generate_sources(const GenerateOptions& options, const WorkloadOptio
 void add_generate_command(Command& program, const WorkloadOptions& workload) {
   Command command = program.add_subcommand("generate", "Write and publish some sources' files");
   auto& options = command.make_options<GenerateOptions>();
-  command.add_option("DIR", options.directory, "Gets a numbered directory for each source").set_required();
+  command.add_option("DIR", options.directory, "Gets a numbered directory for each source")
+      .set_required();
   command.add_option("--first-source", options.first_source, "Index of the first source here");
   command.add_option("--local-count", options.local_count, "Sources here").set_required();
   command.add_option("--first-name", options.first_name, "Number of the first directory");

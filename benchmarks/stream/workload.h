@@ -39,15 +39,16 @@ class SourceWorkload {
       if (const int weight = get_weight(source); weight != 0) {
         // The periods vary by 10%, so that the sources' blocks do not end together.
         const double factor = 0.95 + static_cast<double>(workload.key_ % 1000) * 1e-4;
-        workload.period_ns_ =
-            1 + static_cast<std::uint64_t>(1e9 * factor * total_weight / weight / options.event_rate);
+        workload.period_ns_ = 1 + static_cast<std::uint64_t>(1e9 * factor * total_weight / weight /
+                                                             options.event_rate);
       }
     }
     return sources;
   }
 
   [[nodiscard]] stamp_format::RecordedEvent get_event(std::uint64_t index) const {
-    const auto jitter_ns = static_cast<std::uint64_t>(__uint128_t{mix_bits(key_ + index)} * period_ns_ >> 64);
+    const auto jitter_ns =
+        static_cast<std::uint64_t>(__uint128_t{mix_bits(key_ + index)} * period_ns_ >> 64);
     const std::uint64_t elapsed_ns = index * period_ns_ + jitter_ns;
     const std::int64_t time_ns = start_ns_ + static_cast<std::int64_t>(elapsed_ns);
     // A bound of 10 to 26 us grows by 1 ppm, and shrinks with each poll.

@@ -1,0 +1,263 @@
+"""Runs the roles of the live stream's benchmark, on one machine or on several.
+
+Give every role the same workload, hosts and ports. `sources` and `output` serve until the timeout.
+With --live, the machines' clocks must agree, and --start must leave time to start all roles.
+"""
+
+import argparse
+import collections
+import concurrent.futures
+import contextlib
+import json
+import os
+import subprocess
+import tempfile
+import time
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+from programs import (
+    Measurement,
+    Process,
+    build_command,
+    read_cpu_seconds,
+    start_process,
+    start_program,
+)
+from stream_servers import build_server_block, get_client_options, make_certificates, start_nginx
+from targets import format_target
+
+BACKLOG_START = 1_700_000_010
+Options = argparse.Namespace
+
+
+def get_time_ns(options: Options, elapsed_seconds: float) -> int:
+    return int(options.start * 10**9 + round(elapsed_seconds * 10**9))
+
+
+def list_workload_options(options: Options) -> list[object]:
+    return [
+        *("--source-count", options.source_count, "--rate", options.rate),
+        *("--start-ns", get_time_ns(options, 0), "--seed", options.seed),
+    ]
+
+
+def get_sources(options: Options, host_index: int) -> range:
+    """Each source has its own port on its host, and so its own connection."""
+    count, host_count = options.source_count, len(options.source_hosts)
+    return range(host_index * count // host_count, (host_index + 1) * count // host_count)
+
+
+def write_source_list(options: Options, index: int) -> Path:
+    path: Path = options.data / f"sources{index}.txt"
+    path.write_text(
+        "".join(
+            f"host{source:04} https://{host}:{options.source_port + offset}/\n"
+            for host_index, host in enumerate(options.source_hosts)
+            for offset, source in enumerate(get_sources(options, host_index))
+        )
+    )
+    return path
+
+
+def list_merger_options(options: Options) -> list[object]:
+    urls = [
+        f"--merger=https://{host}:{options.merger_port + index}/"
+        for index, host in enumerate(options.merger_hosts)
+    ]
+    return [*urls, *get_client_options(options.certificates)]
+
+
+@contextlib.contextmanager
+def serve_sources(options: Options, index: int) -> Iterator[Process]:
+    """Yields the generator. A backlog is complete by then; a restart continues the files."""
+    sources = get_sources(options, index)
+    root = options.data / f"hosts{index}"
+    ports = range(options.source_port, options.source_port + len(sources))
+    addresses = [f"{options.listen}:{port}" for port in ports]
+    block = build_server_block("stamps", root / "$server_port", addresses, options.certificates)
+    with (
+        start_nginx(
+            options.data / f"hosts{index}-nginx", block, ("127.0.0.1", ports[-1]), options.workers
+        ),
+        start_program(
+            *("stream_load", *list_workload_options(options), "generate", root),
+            *("--first-source", sources.start, "--local-count", len(sources)),
+            *("--first-name", ports.start, "--duration", f"{options.duration}s"),
+            *("--threads", options.generator_threads, *(["--live"] if options.live else [])),
+        ) as generator,
+    ):
+        if not options.live and generator.wait(options.timeout) != 0:
+            raise RuntimeError("the generator failed")
+        yield generator
+
+
+def serve_output(options: Options, index: int) -> contextlib.AbstractContextManager[Process]:
+    port = options.merger_port + index
+    root = options.data / f"merger{index}"
+    block = build_server_block("stream", root, [f"{options.listen}:{port}"], options.certificates)
+    return start_nginx(options.data / f"merger{index}-nginx", block, ("127.0.0.1", port), 2)
+
+
+def start_merger(options: Options, index: int) -> Process:
+    command = build_command(
+        *("curlewctl", "stream", "--sources", write_source_list(options, index)),
+        *("--output-dir", options.data / f"merger{index}", "--index", index),
+        *("--from", get_time_ns(options, 0), "--to", get_time_ns(options, options.duration)),
+        *("--slice-length", f"{options.slice_length}s", "--threads", options.threads),
+        *list_merger_options(options),
+        *options.merger_option,
+    )
+    return start_process(command)
+
+
+def wait_for_merger(options: Options, merger: Process, start_time: float) -> Measurement:
+    while not (result := os.wait4(merger.pid, os.WNOHANG))[0]:
+        if time.monotonic() > start_time + options.timeout:
+            merger.kill()
+        time.sleep(0.01)
+    merger.returncode = os.waitstatus_to_exitcode(result[1])
+    if merger.returncode != 0:
+        raise RuntimeError(f"the merger exited with code {merger.returncode}")
+    usage = result[2]
+    cpu_seconds = usage.ru_utime + usage.ru_stime
+    return Measurement(time.monotonic() - start_time, cpu_seconds, usage.ru_maxrss / 1024)
+
+
+def check_interval(options: Options, from_ns: int, to_ns: int) -> Any:
+    follow_command = [
+        *("curlewctl", "follow", *list_merger_options(options), "--from", from_ns, "--to", to_ns),
+        *("--format", "npy", "--no-header"),
+    ]
+    check_command = [*list_workload_options(options), "check", "--from-ns", from_ns, "--to-ns", to_ns]
+    with start_program(*map(str, follow_command), stdout=subprocess.PIPE) as reader:
+        output = subprocess.check_output(
+            build_command("stream_load", *check_command), stdin=reader.stdout, timeout=options.timeout
+        )
+        if reader.wait() != 0:
+            raise RuntimeError("the reader failed")
+    return json.loads(output)
+
+
+def check_stream(options: Options) -> dict[str, float]:
+    """Checks every event. Several readers take the slices in turn."""
+    count = 1 if options.readers == 1 else round(options.duration / options.slice_length)
+    times_ns = [get_time_ns(options, options.duration * index / count) for index in range(count + 1)]
+    with concurrent.futures.ThreadPoolExecutor(options.readers) as pool:
+        results = list(pool.map(check_interval, [options] * count, times_ns, times_ns[1:]))
+    counts: collections.Counter[int] = collections.Counter()
+    for result in results:
+        counts.update({int(key): value for key, value in result["counts_by_latency_ms"].items()})
+    report: dict[str, float] = {"checked_event_count": counts.total()}
+    running_count = 0
+    for latency_ms, event_count in sorted(counts.items()) if options.live else []:
+        running_count += event_count
+        for name, fraction in (("p50", 0.5), ("p99", 0.99), ("max", 1)):
+            if running_count >= fraction * counts.total():
+                report.setdefault(f"latency_{name}_s", latency_ms / 1000)
+    return report
+
+
+def measure_retrieval(options: Options) -> None:
+    command = build_command(
+        *("stream_load", *list_workload_options(options), "fetch"),
+        *("--sources", write_source_list(options, 0), *get_client_options(options.certificates)),
+        *("--slice-length", f"{options.slice_length}s", "--duration", f"{options.duration}s"),
+    )
+    subprocess.run(command, check=True, timeout=options.timeout)
+
+
+def run_locally(options: Options) -> None:
+    indexes = range(len(options.merger_hosts))
+    with contextlib.ExitStack() as stack, concurrent.futures.ThreadPoolExecutor(1) as pool:
+        options.data = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=options.data)))
+        options.certificates = options.data / "certificates"
+        make_certificates(options.certificates)
+        for index in indexes:
+            stack.enter_context(serve_output(options, index))
+        stack.enter_context(serve_sources(options, 0))
+        start_time = time.monotonic()
+        mergers = [start_merger(options, index) for index in indexes]
+        idle_seconds = 0.0
+        if options.live:
+            reading = pool.submit(check_stream, options)
+            time.sleep(max(0, options.start - time.time()))
+            idle_seconds = read_cpu_seconds(mergers[0].pid)
+        if options.kill_after:
+            time.sleep(options.kill_after)
+            victim = mergers.pop()
+            victim.kill()
+            victim.wait()
+        usages = [wait_for_merger(options, merger, start_time) for merger in mergers]
+        report = reading.result() if options.live else check_stream(options)
+    print(json.dumps(report), *usages, sep="\n")
+    if options.live:
+        share = (usages[0].cpu_seconds - idle_seconds) / options.duration / options.threads
+        latency = report["latency_p99_s"]
+        target = format_target(latency, "<=", 10 if options.kill_after else 2)
+        print(f"merger 0 used {share:.0%} of its threads; latency p99 {latency} s {target}")
+    else:
+        rate = report["checked_event_count"] / sum(usage.cpu_seconds for usage in usages) / 1e6
+        print(f"{rate:.1f} million events a core-second {format_target(rate, '>=', 30)}")
+
+
+def parse_options() -> Options:
+    parser = argparse.ArgumentParser(description=__doc__)
+    add = parser.add_argument
+    add("role", choices=["local", "certificates", "sources", "output", "merge", "read", "fetch"])
+    add("--index", type=int, default=0, help="of this machine among the source or merger hosts")
+    add("--source-hosts", nargs="+", default=["127.0.0.1"])
+    add("--merger-hosts", nargs="+")
+    add("--merger-count", type=int, default=1, help="on this machine, without --merger-hosts")
+    add("--listen", default="127.0.0.1", help="0.0.0.0 for several machines")
+    add("--source-port", type=int, default=11000, help="of each host's first source")
+    add("--merger-port", type=int, default=15001, help="of merger 0; merger 1 has the next")
+    add("--certificates", type=Path, help="directory, which the role `certificates` fills")
+    add("--data", type=Path, default=Path(tempfile.gettempdir()), help="directory")
+    add("--timeout", type=float, default=500, help="seconds")
+    add("--source-count", type=int, default=4000)
+    add("--rate", type=float, default=20e6, help="events a second of all sources together")
+    add("--duration", type=float, default=10, help="seconds that the events span")
+    add("--seed", type=int, default=1)
+    add("--live", action="store_true", help="write in real time, instead of a backlog")
+    add("--start", type=int, help="Unix seconds of the first live event")
+    add("--slice-length", type=float, default=0.5, help="seconds")
+    add("--threads", type=int, default=4, help="of a merger")
+    add("--merger-option", action="append", default=[], help="passed to curlewctl stream")
+    add("--generator-threads", type=int, default=8)
+    add("--workers", type=int, default=4, help="of the sources' nginx")
+    add("--readers", type=int, default=1)
+    add("--kill-after", type=float, help="seconds of live load until `local` kills a merger")
+    options = parser.parse_args()
+    if options.role != "local" and not (options.certificates and (options.start or not options.live)):
+        parser.error("this role needs --certificates, and --start with --live")
+    options.start = options.start or (int(time.time()) + 25 if options.live else BACKLOG_START)
+    options.merger_hosts = options.merger_hosts or ["127.0.0.1"] * options.merger_count
+    options.data.mkdir(parents=True, exist_ok=True)
+    return options
+
+
+def main() -> None:
+    options = parse_options()
+    match options.role:
+        case "local":
+            run_locally(options)
+        case "certificates":
+            make_certificates(options.certificates, [*options.source_hosts, *options.merger_hosts])
+        case "sources" | "output":
+            serve = serve_sources if options.role == "sources" else serve_output
+            with serve(options, options.index):
+                print("ready", flush=True)
+                time.sleep(options.timeout)
+        case "merge":
+            usage = wait_for_merger(options, start_merger(options, options.index), time.monotonic())
+            print(json.dumps(usage._asdict()))
+        case "read":
+            print(json.dumps(check_stream(options)))
+        case "fetch":
+            measure_retrieval(options)
+
+
+if __name__ == "__main__":
+    main()
