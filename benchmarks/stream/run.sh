@@ -6,14 +6,13 @@
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 
-run_role() {
-  PYTHONPATH=benchmarks:tests/system /usr/bin/python3 -B benchmarks/stream/run_roles.py "$@"
-}
+export PYTHONPATH=benchmarks:tests/system
+run_role=(/usr/bin/python3 -B benchmarks/stream/run_roles.py)
 
 if (($# > 0)); then
-  run_role "$@"
+  exec "${run_role[@]}" "$@"
 else
-  run_role local --rate 400e6 --duration 4 --threads 4 --readers 8
-  run_role local --live --rate 20e6 --duration 30 --threads 2
-  run_role local --live --rate 20e6 --duration 30 --threads 2 --merger-count 2 --kill-after 12
+  "${run_role[@]}" local --rate 400e6 --duration 4 --threads 4 --readers 8
+  "${run_role[@]}" local --live --rate 20e6 --duration 30 --threads 2
+  "${run_role[@]}" local --live --rate 20e6 --duration 30 --threads 2 --merger-count 2 --kill-after 12
 fi

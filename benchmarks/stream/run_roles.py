@@ -10,7 +10,9 @@ import concurrent.futures
 import contextlib
 import json
 import os
+import signal
 import subprocess
+import sys
 import tempfile
 import time
 from collections.abc import Iterator
@@ -240,6 +242,8 @@ def parse_options() -> Options:
 
 def main() -> None:
     options = parse_options()
+    # The exception ends the child processes.
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     match options.role:
         case "local":
             run_locally(options)

@@ -14,6 +14,8 @@ namespace {
 
 /// For each thread. It covers the round trips within a data center.
 constexpr std::size_t kMaxActiveRequestCount = 128;
+/// With many sources, each gets fewer connections, which take 60 KiB and a handshake each.
+constexpr std::size_t kMaxConnectionCount = 4096;
 
 /// The results of one call. Reads that outlast its deadline keep it alive.
 template <typename Value>
@@ -76,15 +78,17 @@ std::map<std::size_t, std::uint64_t> find_oversized_sources(std::span<const Rang
 class ConcurrentSourceSet final : public SourceSet {
  public:
   explicit ConcurrentSourceSet(const SourceSetOptions& options)
-      : free_cache_size_(static_cast<std::int64_t>(options.max_cache_size)),
+      : limits_{static_cast<std::int64_t>(options.max_cache_size)},
         pool_(std::max<std::size_t>(options.thread_count, 1)) {}
 
   Result<> add_sources(const std::vector<std::string>& locations, const SourceSetOptions& options) {
     const std::size_t thread_count = std::max<std::size_t>(options.thread_count, 1);
+    limits_.max_range_count =
+        std::clamp<std::size_t>(kMaxConnectionCount / (locations.size() + 1), 1, 16);
     std::size_t url_count = 0;
     for (const std::string& location : locations) {
       if (location.find("://") == std::string::npos) {
-        sources_.emplace_back(pool_.make_reader(location), free_cache_size_);
+        sources_.emplace_back(pool_.make_reader(location), limits_);
         continue;
       }
       CURLEW_RETURN_IF_ERROR(
@@ -101,7 +105,7 @@ class ConcurrentSourceSet final : public SourceSet {
             HttpClient::create(options.credentials, kMaxActiveRequestCount, connection_count));
       }
       sources_.emplace_back(make_http_reader(*clients_[url_count++ % thread_count], location),
-                            free_cache_size_);
+                            limits_);
     }
     return {};
   }
@@ -189,7 +193,7 @@ class ConcurrentSourceSet final : public SourceSet {
     return results;
   }
 
-  std::atomic<std::int64_t> free_cache_size_;
+  SourceClient::Limits limits_;
   std::deque<SourceClient> sources_;
   // These end first, because their threads use the sources.
   std::vector<std::unique_ptr<HttpClient>> clients_;

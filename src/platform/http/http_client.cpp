@@ -21,16 +21,30 @@ using std::chrono::steady_clock;
 constexpr std::chrono::milliseconds kMaxActiveDuration{50};
 constexpr std::chrono::milliseconds kDeadlineCheckInterval{10};
 
+/// libcurl scans all the connections of a multi handle after each request, so many servers are
+/// spread over several handles.
+constexpr std::size_t kConnectionsPerShard = 64;
+
 class CurlClient final : public HttpClient {
  public:
   CurlClient(LoadedCredentials credentials, std::size_t max_active_count,
              std::size_t max_idle_connection_count)
-      : credentials_(std::move(credentials)), max_active_count_(max_active_count) {
-    CURLM* const multi = multi_.get();
-    ::curl_multi_setopt(multi, CURLMOPT_MAXCONNECTS, static_cast<long>(max_idle_connection_count));
-    ::curl_multi_setopt(multi, CURLMOPT_SOCKETFUNCTION, watch_socket);
-    ::curl_multi_setopt(multi, CURLMOPT_SOCKETDATA, this);
-    watch_socket(nullptr, commands_.get_descriptor(), CURL_POLL_IN, this, nullptr);
+      : credentials_(std::move(credentials)),
+        max_active_count_(max_active_count),
+        shards_(max_idle_connection_count / kConnectionsPerShard + 1) {
+    for (Shard& shard : shards_) {
+      shard.epoll = epoll_.get();
+      shard.index = static_cast<std::uint32_t>(&shard - shards_.data());
+      CURLM* const multi = shard.multi.get();
+      // One server may have all the active requests.
+      ::curl_multi_setopt(multi, CURLMOPT_MAXCONNECTS,
+                          static_cast<long>(kConnectionsPerShard + max_active_count));
+      ::curl_multi_setopt(multi, CURLMOPT_SOCKETFUNCTION, watch_socket);
+      ::curl_multi_setopt(multi, CURLMOPT_SOCKETDATA, &shard);
+      ::curl_multi_setopt(multi, CURLMOPT_TIMERFUNCTION, set_timer);
+      ::curl_multi_setopt(multi, CURLMOPT_TIMERDATA, &shard);
+    }
+    watch_socket(nullptr, commands_.get_descriptor(), CURL_POLL_IN, shards_.data(), nullptr);
     thread_ = std::jthread([this] { run_loop(); });
   }
 
@@ -53,27 +67,48 @@ class CurlClient final : public HttpClient {
     Callback callback;
   };
 
+  struct Shard {
+    int epoll = -1;
+    std::uint32_t index = 0;
+    SteadyTime timer = SteadyTime::max();
+    std::unique_ptr<CURLM, CURLMcode (*)(CURLM*)> multi{::curl_multi_init(), ::curl_multi_cleanup};
+  };
+
   struct Slot : HttpTransfer {
     using HttpTransfer::HttpTransfer;
 
     std::list<Slot>::iterator position;
+    Shard* shard = nullptr;
     SteadyTime start_time;
     SteadyTime deadline;
     bool is_active = false;
   };
 
-  static int watch_socket(CURL* /*handle*/, curl_socket_t socket, int action, void* self,
+  static int watch_socket(CURL* /*handle*/, curl_socket_t socket, int action, void* shard_data,
                           void* /*socket_data*/) {
-    const int epoll = static_cast<CurlClient*>(self)->epoll_.get();
-    epoll_event event{.events = ((action & CURL_POLL_IN) != 0 ? EPOLLIN : 0U) |
-                                ((action & CURL_POLL_OUT) != 0 ? EPOLLOUT : 0U),
-                      .data = {.fd = socket}};
+    const Shard& shard = *static_cast<Shard*>(shard_data);
+    epoll_event event{
+        .events = ((action & CURL_POLL_IN) != 0 ? EPOLLIN : 0U) |
+                  ((action & CURL_POLL_OUT) != 0 ? EPOLLOUT : 0U),
+        .data = {.u64 = std::uint64_t{shard.index} << 32 | static_cast<std::uint32_t>(socket)}};
     if (action == CURL_POLL_REMOVE) {
-      ::epoll_ctl(epoll, EPOLL_CTL_DEL, socket, nullptr);
-    } else if (::epoll_ctl(epoll, EPOLL_CTL_ADD, socket, &event) != 0) {
-      ::epoll_ctl(epoll, EPOLL_CTL_MOD, socket, &event);
+      ::epoll_ctl(shard.epoll, EPOLL_CTL_DEL, socket, nullptr);
+    } else if (::epoll_ctl(shard.epoll, EPOLL_CTL_ADD, socket, &event) != 0) {
+      ::epoll_ctl(shard.epoll, EPOLL_CTL_MOD, socket, &event);
     }
     return 0;
+  }
+
+  static int set_timer(CURLM* /*multi*/, long timeout_ms, void* shard_data) {
+    static_cast<Shard*>(shard_data)->timer =
+        timeout_ms < 0 ? SteadyTime::max()
+                       : steady_clock::now() + std::chrono::milliseconds{timeout_ms};
+    return 0;
+  }
+
+  Shard& choose_shard(std::string_view url) {
+    const std::string_view origin = url.substr(0, url.find('/', sizeof "https://" - 1));
+    return shards_[std::hash<std::string_view>{}(origin) % shards_.size()];
   }
 
   void run_loop() {
@@ -91,10 +126,8 @@ class CurlClient final : public HttpClient {
         next_check_time_ = now + kDeadlineCheckInterval;
       }
       start_queued_requests();
-      run_socket_action(CURL_SOCKET_TIMEOUT, 0);
-      if (!finish_requests() && !is_stopping_) {
-        wait_for_sockets(has_work);
-        finish_requests();
+      if (!is_stopping_) {
+        wait_for_sockets(run_timers());
       }
     }
   }
@@ -133,56 +166,63 @@ class CurlClient final : public HttpClient {
       running_.splice(running_.begin(), idle_, idle_.begin());
       Slot& slot = running_.front();
       slot.position = running_.begin();
+      slot.shard = &choose_shard(queued_.front().request.url);
       slot.start_time = steady_clock::now();
       slot.deadline = queued_.front().request.deadline;
       slot.is_active = true;
       ++active_count_;
       slot.prepare_request(std::move(queued_.front().request), std::move(queued_.front().callback));
-      if (::curl_multi_add_handle(multi_.get(), slot.get_handle()) != CURLM_OK) {
+      if (::curl_multi_add_handle(slot.shard->multi.get(), slot.get_handle()) != CURLM_OK) {
         finish_slot(slot, CURLE_OUT_OF_MEMORY);
       }
     }
   }
 
-  void run_socket_action(curl_socket_t socket, int events) {
-    int running_count = 0;
-    ::curl_multi_socket_action(multi_.get(), socket, events, &running_count);
+  /// Returns how long the loop may wait, in milliseconds, or -1 for no limit.
+  int run_timers() {
+    const SteadyTime now = steady_clock::now();
+    SteadyTime wake_time = next_check_time_;
+    for (Shard& shard : shards_) {
+      if (shard.timer <= now) {
+        // libcurl rounds to milliseconds, and does not repeat a timer that was run too early.
+        shard.timer = now + std::chrono::milliseconds{1};
+        run_socket_action(shard, CURL_SOCKET_TIMEOUT, 0);
+      }
+      wake_time = std::min(wake_time, shard.timer);
+    }
+    if (!queued_.empty() && active_count_ < max_active_count_) {
+      return 0;
+    }
+    const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(wake_time - now);
+    return running_.empty() ? -1 : static_cast<int>(std::max<std::int64_t>(timeout.count(), 0));
   }
 
-  void wait_for_sockets(bool has_work) {
-    long timeout_ms = -1;
-    ::curl_multi_timeout(multi_.get(), &timeout_ms);
-    if (has_work && (timeout_ms < 0 || timeout_ms > kDeadlineCheckInterval.count())) {
-      timeout_ms = kDeadlineCheckInterval.count();
-    }
+  void wait_for_sockets(int timeout_ms) {
     std::array<epoll_event, 256> events;
-    const int count =
-        ::epoll_wait(epoll_.get(), events.data(), events.size(), static_cast<int>(timeout_ms));
+    const int count = ::epoll_wait(epoll_.get(), events.data(), events.size(), timeout_ms);
     for (const epoll_event& event : std::span(events).first(std::max(count, 0))) {
-      if (event.data.fd == commands_.get_descriptor()) {
+      if (const auto socket = static_cast<int>(event.data.u64 & 0xffffffff);
+          socket == commands_.get_descriptor()) {
         commands_.run_completions();
       } else {
-        run_socket_action(event.data.fd,
+        run_socket_action(shards_[event.data.u64 >> 32], socket,
                           ((event.events & ~EPOLLOUT) != 0 ? CURL_CSELECT_IN : 0) |
                               ((event.events & EPOLLOUT) != 0 ? CURL_CSELECT_OUT : 0));
       }
     }
   }
 
-  /// Returns whether a request has ended.
-  bool finish_requests() {
-    bool has_finished = false;
-    int remaining_count = 0;
-    while (const CURLMsg* message = ::curl_multi_info_read(multi_.get(), &remaining_count)) {
+  void run_socket_action(Shard& shard, curl_socket_t socket, int events) {
+    int count = 0;
+    ::curl_multi_socket_action(shard.multi.get(), socket, events, &count);
+    while (const CURLMsg* message = ::curl_multi_info_read(shard.multi.get(), &count)) {
       finish_slot(static_cast<Slot&>(HttpTransfer::find_by_handle(message->easy_handle)),
                   message->data.result);
-      has_finished = true;
     }
-    return has_finished;
   }
 
   void finish_slot(Slot& slot, CURLcode code) {
-    ::curl_multi_remove_handle(multi_.get(), slot.get_handle());
+    ::curl_multi_remove_handle(slot.shard->multi.get(), slot.get_handle());
     active_count_ -= slot.is_active ? 1 : 0;
     slot.finish_request(code);
     idle_.splice(idle_.begin(), running_, slot.position);
@@ -199,7 +239,7 @@ class CurlClient final : public HttpClient {
 
   // These belong to `thread_`.
   FileDescriptor epoll_ = adopt_descriptor(::epoll_create1(EPOLL_CLOEXEC), "epoll_create1");
-  std::unique_ptr<CURLM, CURLMcode (*)(CURLM*)> multi_{::curl_multi_init(), ::curl_multi_cleanup};
+  std::vector<Shard> shards_;
   std::deque<QueuedRequest> queued_;
   std::list<Slot> running_;
   std::list<Slot> idle_;
