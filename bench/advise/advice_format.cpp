@@ -55,8 +55,19 @@ std::string describe_conclusion(const SearchResult& search) {
                       "that. Run simulate on it for the evidence.",
                       fmt::join(worst.broken_promises, ", "));
   }
-  return text + (search.steps.empty() ? fmt::format("None improves on the present {}.", share)
-                                      : fmt::format("The best is {}, with {}.", names, share));
+  text += search.steps.empty() ? fmt::format("None improves on the present {}.", share)
+                               : fmt::format("The best is {}, with {}.", names, share);
+  if (const std::optional<MeanBoundTerms>& terms = worst.bound_terms_us) {
+    const auto* const largest = std::ranges::max_element(*terms);
+    text += fmt::format(" The bound's largest term is then {}, at {} us.",
+                        kBoundTermDescriptions.at(largest - terms->begin()).label,
+                        format_figure(*largest));
+  }
+  if (worst.availability < score_limits::kGoalShare) {
+    text += fmt::format(" Only {} of the requests get an answer at all.",
+                        format_share(worst.availability));
+  }
+  return text;
 }
 
 Row make_heading_row(const std::string& title) {
@@ -166,13 +177,16 @@ Json convert_step(const Step& step, const Outcome& previous) {
 
 std::string format_advice_text(const Advice& advice) {
   std::vector<std::string> actions;
+  std::size_t step_number = 0;
   for (const Step& step : advice.search.steps) {
     const ChangeDescription& description = find_description(advice, step.change);
-    actions.push_back(fmt::format("{}. {} ({}): {}", actions.size() + 1,
-                                  get_change_name(step.change), get_kind_label(step.change),
-                                  description.action));
+    actions.push_back(fmt::format("{}. {} ({}): {}", ++step_number, get_change_name(step.change),
+                                  get_kind_label(step.change), description.action));
     if (!description.assumption.empty()) {
-      actions.back() += " Assumption: " + description.assumption;
+      actions.push_back("   Assumption: " + description.assumption);
+    }
+    if (!step.outcome.is_safe()) {
+      actions.emplace_back("   Apply this together with the next step, or a promise breaks.");
     }
   }
   std::vector<std::string> skipped;

@@ -14,7 +14,7 @@ constexpr double kShareResolution = 0.001;
 /// Below the goal, a change is dropped if it gains less than this share. While the share itself is
 /// that small, it is dropped if it narrows the bound by less than this factor.
 constexpr double kMinShareGain = 0.005;
-constexpr double kMinWidthGain = 1.02;
+constexpr double kMinWidthGain = 1.1;
 
 /// The median covers only answers, so a change must not gain by withholding the wide ones.
 double get_width_us(const Outcome& outcome) {
@@ -31,16 +31,17 @@ bool is_as_good(const Outcome& outcome, const Outcome& best) {
           get_width_us(outcome) <= kMinWidthGain * get_width_us(best));
 }
 
+ChangeSet remove_equipment(ChangeSet set) {
+  for (const Change change : set.list_changes()) {
+    set = get_traits(change).is_equipment ? set.remove_change(change) : set;
+  }
+  return set;
+}
+
 class ChangeSearch {
  public:
   ChangeSearch(ChangeSet candidates, const Evaluator& evaluator)
-      : candidates_(candidates), evaluator_(evaluator) {
-    for (const Change change : candidates.list_changes()) {
-      if (!get_traits(change).is_equipment) {
-        configuration_ = configuration_.add_change(change);
-      }
-    }
-  }
+      : candidates_(candidates), evaluator_(evaluator) {}
 
   SearchResult run_search() {
     SearchResult result = screen_single_changes();
@@ -81,7 +82,7 @@ class ChangeSearch {
   }
 
   SearchResult screen_single_changes() {
-    std::vector<ChangeSet> sets{ChangeSet{}, configuration_};
+    std::vector<ChangeSet> sets{ChangeSet{}, remove_equipment(candidates_)};
     for (const Change change : candidates_.list_changes()) {
       sets.push_back(ChangeSet{}.add_change(change));
     }
@@ -91,8 +92,18 @@ class ChangeSearch {
       result.single_changes.push_back({change, outcomes_.at(ChangeSet{}.add_change(change))});
     }
     std::ranges::stable_sort(result.single_changes, ranks_before, &Step::outcome);
-    if (!configuration_.is_empty()) {
-      result.configuration_only = outcomes_.at(configuration_);
+    // Another change could hide such a fault, as a further source outvotes a false declaration.
+    for (const auto& [change, outcome] : result.single_changes) {
+      if (result.baseline.is_safe() && !outcome.is_safe()) {
+        candidates_ = candidates_.remove_change(change);
+      }
+    }
+    std::erase_if(outcomes_, [this](const auto& entry) {
+      return (entry.first.bits & ~candidates_.bits) != 0;
+    });
+    if (const ChangeSet configuration = remove_equipment(candidates_); !configuration.is_empty()) {
+      screen_sets({configuration});
+      result.configuration_only = outcomes_.at(configuration);
     }
     return result;
   }
@@ -117,7 +128,7 @@ class ChangeSearch {
   }
 
   ChangeSet select_set() {
-    for (const ChangeSet set : {ChangeSet{}, configuration_}) {
+    for (const ChangeSet set : {ChangeSet{}, remove_equipment(candidates_)}) {
       if (outcomes_.at(set).meets_goal()) {
         return drop_unnecessary_changes(set);
       }
@@ -153,7 +164,6 @@ class ChangeSearch {
   }
 
   ChangeSet candidates_;
-  ChangeSet configuration_;
   const Evaluator& evaluator_;
   std::map<ChangeSet, Outcome> outcomes_;
 };

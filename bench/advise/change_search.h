@@ -63,7 +63,8 @@ struct SearchResult {
 /// Searches for a subset of `candidates` that meets the goal, or else comes closest. It avoids
 /// equipment if configuration suffices, and drops each change that the others make unnecessary.
 ///
-/// Invariant: a recommended set that is not empty broke no promise in any of its runs.
+/// Invariant: a recommended set that is not empty broke no promise in any of its runs, and
+/// has no change that by itself makes a scenario break one.
 [[nodiscard]] SearchResult search_changes(ChangeSet candidates, const Evaluator& evaluator);
 
 }  // namespace curlew::advise

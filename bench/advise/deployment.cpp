@@ -144,7 +144,7 @@ Result<ChangeDescription> shorten_server_updates(sim::Scenario& scenario) {
     }
   }
   if (longest_interval <= kFastUpdateInterval) {
-    return make_failure("no server has an update_interval over {}",
+    return make_failure("the scenario has no server with an update_interval over {}",
                         format_duration(kFastUpdateInterval));
   }
   return ChangeDescription{
@@ -161,7 +161,7 @@ Result<ChangeDescription> add_fine_root_distance(sim::Scenario& scenario) {
     }
   }
   if (!has_coarse_server) {
-    return make_failure("no server rounds its root distance");
+    return make_failure("the scenario has no server that rounds its root distance");
   }
   return ChangeDescription{.action =
                                "Run chronyd 4.2 or later, or curlew-server, on the servers. Others "

@@ -198,9 +198,8 @@ Deployment build_deployment(Survey survey) {
   const bool has_medians = std::ranges::all_of(
       survey.servers, [](const auto& server) { return server.median_round_trip.has_value(); });
   deployment.assumptions = {
-      fmt::format("{} hosts have the surveyed paths and poll each second. Nothing fails, and the "
-                  "network stays as busy as during the survey.",
-                  kSurveyHostCount),
+      "All hosts have the surveyed paths and poll each second. Nothing fails, and the network "
+      "stays as busy as during the survey.",
       "Each direction takes half of the lowest round trip.",
       has_medians ? "Waits are independent and exponential, fit each median round trip, and are in "
                     "queues that a priority class bypasses."

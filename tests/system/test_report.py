@@ -1,13 +1,14 @@
 """The HTML report in headless Chromium."""
 
 import base64
+import json
 import re
 import subprocess
 from pathlib import Path
 
 import numpy as np
 import pytest
-from programs import wait_until
+from programs import SOURCE_DIRECTORY, run_program, wait_until
 from recorded_runs import record_run, run_bench, start_recording
 from selenium import webdriver
 from selenium.webdriver.common.by import By
@@ -95,7 +96,11 @@ def test_shows_verdicts_tables_and_charts(browser: webdriver.Chrome, tmp_path: P
     score = record_run(tmp_path, "run")
     open_report(browser, tmp_path)
 
-    assert read_texts(browser, "h1 .badge") == ["passed"]
+    assert read_texts(browser, "h1 .badge") == ["passed", "50 us goal missed"]
+    assert read_texts(browser, "h1 .neutral") == ["passed"]
+    assert not score["goal_met"]
+    assert read_texts(browser, ".missed-goal")[0].startswith("50 us goal missed: ")
+    assert score["bound_terms_us"] is None and not find_elements(browser, ".bound-term")
     expected_statuses = [status.replace("_", " ") for status in score["promises"].values()]
     assert read_texts(browser, ".promises .badge") == expected_statuses
     headline = float(read_texts(browser, ".headlines strong")[0].rstrip("%"))
@@ -107,6 +112,18 @@ def test_shows_verdicts_tables_and_charts(browser: webdriver.Chrome, tmp_path: P
     pixel_counts = browser.execute_script(COUNT_LINE_PIXELS)
     assert len(pixel_counts) == len(find_elements(browser, ".fault")) == 9
     assert all(pixel_counts)
+
+
+def test_shows_a_met_goal_and_the_terms(browser: webdriver.Chrome, tmp_path: Path) -> None:
+    scenario_path = SOURCE_DIRECTORY / "scenarios/six-local.toml"
+    arguments = ("simulate", scenario_path, "--hosts", 3, "--duration", "5m", "--json")
+    score = json.loads(run_program("curlew-bench", *arguments, cwd=tmp_path).stdout)
+    open_report(browser, tmp_path)
+
+    assert read_texts(browser, "h1 .badge") == ["passed", "50 us goal met"]
+    assert not find_elements(browser, ".neutral, .missed-goal")
+    sizes_us = [float(text.split()[0]) for text in read_texts(browser, ".bound-term > span")]
+    assert sizes_us == pytest.approx(list(score["bound_terms_us"].values()), rel=0.01, abs=0.001)
 
 
 def test_pointer_shows_values_and_zooms_all(browser: webdriver.Chrome, tmp_path: Path) -> None:
@@ -131,7 +148,7 @@ def test_compares_runs_and_names_what_is_missing(browser: webdriver.Chrome, tmp_
     assert read_texts(browser, ".promises tr:first-child .badge") == ["passed", "incomplete"]
     assert min(browser.execute_script(COUNT_LINE_PIXELS)) > 0
     find_elements(browser, "nav a")[2].click()
-    wait_until(lambda: read_texts(browser, "h1 .badge") == ["incomplete"], "the second run's view")
+    wait_until(lambda: read_texts(browser, "h1 .badge")[:1] == ["incomplete"], "the second view")
     assert "shard 0 (hosts 0-3) did not finish" in read_texts(browser, ".defect")[0]
 
 

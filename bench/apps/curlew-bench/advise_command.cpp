@@ -23,6 +23,10 @@ struct AdviseOptions {
 
 Result<advise::Deployment> load_deployment(const ScenarioOptions& options) {
   CURLEW_ASSIGN_OR_RETURN(const std::string text, read_text_file(options.path, kMaxTomlByteCount));
+  if (trim_whitespace(text).empty()) {
+    return make_input_error("{}: the file is empty; expected a scenario or a JSON survey",
+                            options.path.string());
+  }
   advise::Deployment deployment;
   if (advise::is_survey(text)) {
     CURLEW_ASSIGN_OR_RETURN(deployment, advise::model_survey(text, options.path.string()));

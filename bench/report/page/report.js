@@ -153,7 +153,6 @@ function createRunView(run, charts) {
   ]);
   return [
     ...createRunSummary(run),
-    ...createBoundTerms(run),
     createElement("h2", "Fleet over time"),
     createChartHelp(),
     createGrid(createChart("Error and bound, us", errorLines, { isLarge: true, hasTarget: true })),
@@ -165,6 +164,7 @@ function createRunView(run, charts) {
       }),
       createChart("Rate error, ppb", listQuantileLines(run, "rate_error_ppb", "", errorColors)),
     ),
+    ...createBoundTerms(run),
     createElement("h2", "Sites"),
     createGrid(
       createChart("Largest error, us", listSiteLines("max_error_us"), { hasTarget: true }),

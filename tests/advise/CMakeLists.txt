@@ -1,0 +1,1 @@
+curlew_add_test(advise_test curlew_advise)
