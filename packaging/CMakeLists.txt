@@ -77,7 +77,8 @@ endforeach()
 set(changelog ${PROJECT_SOURCE_DIR}/CHANGELOG.md)
 curlew_install_compressed(${changelog} ${documentation_directory}/changelog.gz product)
 curlew_install_compressed(${changelog} ${documentation_directory}-bench/changelog.gz bench)
-install(FILES curlewd.toml prometheus/alerts.yml DESTINATION ${data_directory})
+install(FILES curlewd.toml prometheus/alerts.yml prometheus/inhibit.yml grafana/dashboard.json
+        DESTINATION ${data_directory})
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/scenarios DESTINATION ${data_directory} COMPONENT bench)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/bench/docs/ DESTINATION ${documentation_directory}-bench
         COMPONENT bench)

@@ -35,6 +35,9 @@ std::string format_configuration(const sim::Scenario& scenario,
   if (scenario.tolerated_liars) {
     text << "tolerated_liars = " << *scenario.tolerated_liars << '\n';
   }
+  if (!environment.site.empty()) {
+    text << "site = " << std::quoted(environment.site) << '\n';
+  }
   text << format_route_floors(scenario.route_floors);
   text << "relay = " << std::boolalpha << scenario.is_relay_fleet() << '\n';
   for (const ServerAddress& server : environment.servers) {

@@ -176,6 +176,7 @@ HostEnvironment Fleet::describe_environment(std::size_t host_index) const {
   const std::string name = fmt::format("host-{}", host_index);
   HostEnvironment environment{get_directory() / name, get_runtime_directory(host_index)};
   const std::size_t site_index = scenario.get_site_index(host_index);
+  environment.site = scenario.sites[site_index].name;
   for (const std::size_t index : scenario.get_server_indexes(site_index)) {
     environment.servers.push_back({index, scenario.servers[index].name,
                                    interfaces_[index]->get_server_address(host_index),

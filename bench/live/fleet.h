@@ -29,6 +29,7 @@ struct HostEnvironment {
   /// In shared memory.
   std::filesystem::path runtime_directory;
   std::vector<ServerAddress> servers;
+  std::string site;
 
   [[nodiscard]] std::filesystem::path get_state_directory() const { return directory / "state"; }
 };

@@ -1,6 +1,121 @@
 # Assumes a scrape job with the name "curlew", a scrape interval of at most 15 s, and a label
-# "site" on each target. Without that label, the fleet counts as one site.
+# "site", from each target or from curlewd.toml. Without that label, the fleet counts as one site.
 groups:
+  # One alert for each cause, with the names and the thresholds of curlewctl fleet. inhibit.yml lets
+  # Alertmanager mute the alerts about their effects. "for" spans one scrape of every host.
+  - name: curlew-incidents
+    interval: 5s
+    rules:
+      - record: site:curlew_hosts:count
+        expr: count by (site) (curlew_daemon_up)
+
+      # An incident takes two hosts and 1% of the site, or the site's only host.
+      - record: site:curlew_incident_hosts:min
+        expr: site:curlew_hosts:count == 1 or clamp_min(site:curlew_hosts:count / 100, 2)
+
+      - record: site_server:curlew_pollers:count
+        expr: count by (site, server) (curlew_server_kind)
+
+      - record: site_server:curlew_silences:count
+        expr: count by (site, server) (curlew_server_fault_age_seconds{fault="silence"})
+
+      - record: site_server:curlew_reached:count
+        expr: |
+          site_server:curlew_pollers:count
+          unless 2 * site_server:curlew_silences:count >= site_server:curlew_pollers:count
+
+      # The site has lost servers that others reach, and shares none of its remaining ones.
+      - record: site:curlew_cut_hosts:count
+        expr: |
+          max by (site) (
+            site_server:curlew_silences:count and on (server) site_server:curlew_reached:count
+            unless site_server:curlew_reached:count)
+          unless on (site) (
+            site_server:curlew_reached:count
+            and on (server) count by (server) (site_server:curlew_reached:count) > 1)
+
+      # The servers that a site reaches which is not cut off.
+      - record: server:curlew_connected_sites:count
+        expr: |
+          count by (server) (
+            site_server:curlew_reached:count unless on (site) site:curlew_cut_hosts:count)
+
+      - alert: CurlewIncident
+        expr: |
+          count by (site, direction, fault) (
+            count by (site, direction, fault, instance) (curlew_server_delay_increase_seconds))
+          >= on (site) group_left site:curlew_incident_hosts:min
+        for: 15s
+        labels: {severity: warning, cause: "{{ $labels.fault }}"}
+        annotations:
+          summary: >-
+            {{ $paths := printf `curlew_server_delay_increase_seconds{site=%q,direction=%q,fault=%q}`
+            $labels.site $labels.direction $labels.fault -}}
+            {{ if eq $labels.direction "forward" }}Requests from {{ $value }} hosts to
+            {{- else if eq $labels.direction "reverse" }}Replies to {{ $value }} hosts from
+            {{- else }}Round trips from {{ $value }} hosts to{{ end }}
+            {{ range $index, $path := printf `count by (server) (%s)` $paths | query
+            | sortByLabel "server" }}{{ if $index }}, {{ end }}{{ $path.Labels.server }}{{ end }}
+            {{ if eq $labels.fault "detour" }}take{{ else }}queue for{{ end }}
+            {{ range printf `round(quantile(0.5, %s), 1e-4)` $paths | query }}
+            {{- .Value | humanizeDuration }}{{ end }} longer.
+
+      - alert: CurlewIncident
+        expr: |
+          count by (server) (curlew_server_fault_age_seconds{fault=~"wrong_time|outlier"})
+          > sum by (server) (site_server:curlew_pollers:count) / 2
+          or count by (server) (curlew_server_fault_age_seconds{fault="wrong_time"})
+          and on (server) (
+            count by (site, server) (curlew_server_fault_age_seconds{fault="wrong_time"})
+            >= on (site) group_left site:curlew_incident_hosts:min)
+        for: 15s
+        labels: {severity: warning, cause: wrong_server}
+        annotations: {summary: "{{ $labels.server }} gives {{ $value }} hosts a wrong time."}
+
+      - alert: CurlewIncident
+        expr: |
+          sum by (server) (site_server:curlew_silences:count)
+          unless on (server) site_server:curlew_reached:count
+        for: 15s
+        labels: {severity: warning, cause: dead_server}
+        annotations:
+          summary: "{{ $labels.server }} gives no site a usable reply. {{ $value }} hosts poll it."
+
+      - alert: CurlewIncident
+        expr: |
+          max by (site) (
+            site_server:curlew_silences:count
+            and on (server) server:curlew_connected_sites:count)
+          >= site:curlew_incident_hosts:min
+          unless site:curlew_cut_hosts:count
+        for: 20s
+        labels: {severity: warning, cause: unreachable_server}
+        annotations:
+          summary: >-
+            {{ $value }} hosts get no usable reply from
+            {{ range $index, $path := printf `site_server:curlew_silences:count{site=%q}
+            and on (server) server:curlew_connected_sites:count` $labels.site | query
+            | sortByLabel "server" }}{{ if $index }}, {{ end }}{{ $path.Labels.server }}{{ end }},
+            although others do.
+
+      # The second condition needs the label "site" on the targets.
+      - alert: CurlewIncident
+        expr: |
+          site:curlew_cut_hosts:count
+          or count by (site) (up{job="curlew", site!=""} == 0)
+            >= 0.9 * count by (site) (up{job="curlew"}) > 1
+          and on () up{job="curlew"} == 1
+        for: 15s
+        labels: {severity: warning, cause: cut_site}
+        annotations:
+          summary: "{{ $value }} hosts are cut off from the other sites, or have lost power."
+
+      - alert: CurlewIncident
+        expr: |
+          count by (site) (curlew_host_uptime_seconds < 600) >= 3 >= site:curlew_hosts:count / 50
+        labels: {severity: warning, cause: mass_reboot}
+        annotations: {summary: "{{ $value }} hosts have booted in the last 10 minutes."}
+
   # One server, route or file affects many hosts, so these rules count the hosts of each site.
   #
   # "X and X offset D unless (not X during D)" requires that X has lasted for D on the same host.

@@ -1,3 +1,3 @@
 find_path(MUSTACHE_INCLUDE_DIRECTORY kainjow/mustache.hpp REQUIRED)
-curlew_add_library(curlew_audit curlew_history nlohmann_json::nlohmann_json curlew_tbb)
+curlew_add_library(curlew_audit curlew_fleet curlew_history nlohmann_json::nlohmann_json curlew_tbb)
 target_include_directories(curlew_audit SYSTEM PRIVATE ${MUSTACHE_INCLUDE_DIRECTORY})

@@ -3,6 +3,7 @@
 
 #include "audit/audit_format.h"
 #include "audit/audit_tables.h"
+#include "audit/audit_timeline.h"
 
 namespace curlew {
 namespace {
@@ -49,10 +50,7 @@ dd { margin: 0; padding-bottom: 0.4em; }
 @media print {
   body { max-width: none; margin: 0; padding: 0; font-size: 8pt; }
   nav { display: none; }
-}
-</style>
-<h1>Curlew clock audit</h1>
-)";
+})";
 
 constexpr std::string_view kDefinitions = R"(<h2>Definitions</h2>
 <dl>
@@ -122,7 +120,8 @@ void write_html_table(const AuditTable& table, std::size_t table_index,
 }  // namespace
 
 void write_audit_html(const FleetReport& report, const TextSink& write_text) {
-  write_text(kPageStart);
+  write_text(
+      fmt::format("{}{}</style>\n<h1>Curlew clock audit</h1>\n", kPageStart, kTimelineStyle));
   for (const AuditFinding& finding : make_findings(report)) {
     write_text(fmt::format("<p class=\"verdict {}\">{}</p>\n",
                            finding.is_passed ? "passed" : "failed", finding.text));
@@ -139,6 +138,7 @@ void write_audit_html(const FleetReport& report, const TextSink& write_text) {
                            tables[index].rows.size()));
   }
   write_text("</nav>\n");
+  write_text(format_timeline_html(report));
   write_text(kDefinitions);
   for (std::size_t index = 0; index < tables.size(); ++index) {
     write_html_table(tables[index], index, write_text);

@@ -3,6 +3,7 @@
 #include "audit/audit_format.h"
 #include "common/json.h"
 #include "common/time_text.h"
+#include "fleet/incident_report.h"
 
 namespace curlew {
 namespace {
@@ -172,6 +173,7 @@ Json make_host_json(const AuditedHost& host) {
 
 Json make_fleet_host_json(const AuditedHost& host, const std::vector<FleetTotals>& days) {
   Json object = make_host_json(host);
+  object["site"] = host.site;
   object["days"] = make_array(days, [&host](const FleetTotals& day) {
     return make_shares_json(host.clip_days(day.period), host.sum_days(day.period), Json::object());
   });
@@ -179,7 +181,8 @@ Json make_fleet_host_json(const AuditedHost& host, const std::vector<FleetTotals
     Json failure = make_failure_json(failed);
     failure.update({{"max_bound_ns", make_bound_json(failed.max_bound)},
                     {"reasons", list_names<ServiceLimit>(failed.limits)},
-                    {"causes", list_names<FailureCause>(failed.causes)}});
+                    {"causes", list_names<FailureCause>(failed.causes)},
+                    {"incidents", failed.incident_indexes}});
     return failure;
   });
   Json& alarm_counts = object["alarm_counts"] = Json::object();
@@ -234,12 +237,21 @@ void write_audit_json(const FleetReport& report, const TextSink& write_text) {
                   {"period_stated", report.is_period_stated},
                   {"host_count", report.hosts.size()},
                   {"untraceable_host_count", report.untraceable_host_count},
-                  {"failed_system_clock_count", report.failed_system_clock_count}};
+                  {"failed_system_clock_count", report.failed_system_clock_count},
+                  {"unexplained_period_count", report.count_unexplained_periods()}};
   members.update(make_totals_json(report.totals));
   JsonObjectWriter writer(members, write_text);
   writer.start_array("days");
   for (const FleetTotals& day : report.days) {
     writer.write_element(make_totals_json(day));
+  }
+  writer.start_array("incidents");
+  for (const AuditIncident& incident : report.incidents) {
+    Json object = make_period_json(incident.period, make_incident_json(incident));
+    object.update({{"host_count", incident.host_indexes.size()},
+                   {"failed_host_count", incident.failed_host_count},
+                   {"hosts", incident.host_indexes}});
+    writer.write_element(object);
   }
   writer.start_array("hosts");
   for (const AuditedHost& host : report.hosts) {

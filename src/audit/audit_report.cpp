@@ -76,6 +76,7 @@ void join_failed_periods(std::vector<FailedPeriod>& periods, std::size_t max_cou
     joined.max_bound = std::max(joined.max_bound, closest->max_bound);
     joined.limits |= closest->limits;
     joined.causes |= closest->causes;
+    joined.incident_indexes.merge(closest->incident_indexes);
     periods.erase(closest);
   }
 }

@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -78,6 +79,8 @@ struct FailedPeriod {
   Duration max_bound{};
   std::bitset<kServiceLimitCount> limits;
   FailureCauses causes;
+  /// Into FleetReport::incidents: those of the host that overlap `period`.
+  std::set<std::size_t> incident_indexes;
 };
 
 [[nodiscard]] FailedPeriod to_failed_period(const GradedPeriod& part);
@@ -113,6 +116,19 @@ struct ServerSummary {
   std::bitset<kServerVerdictCount> verdicts;
 };
 
+/// A time in which a host found one fault with one server, or with the path to it.
+struct FaultPeriod {
+  Period period;
+  /// Into AuditedHost::servers.
+  std::size_t server_index = 0;
+  PathFaultKind kind{};
+  PathDirection direction{};
+  Duration delay_increase{};
+};
+
+/// A host keeps about this many of its longest fault periods, and its first reboots.
+inline constexpr std::size_t kMaxFaultPeriodCount = 256;
+
 /// Served time minus system time: positive when the system clock is behind.
 struct OffsetRange {
   Duration min{};
@@ -145,6 +161,8 @@ struct AuditedHost {
   std::string machine_id;
   /// The newest; empty in a version 1 history.
   std::string host_name;
+  /// The newest; empty before version 7.
+  std::string site;
   /// Whether another host of the fleet has the same name.
   bool is_name_shared = false;
   /// Identifies the first block in the period. Two copies of one history have the same value.
@@ -169,6 +187,9 @@ struct AuditedHost {
   std::vector<FailedPeriod> refined_failed_periods;
   std::size_t violation_count = 0;
   std::vector<ServerSummary> servers;
+  /// The evidence for the incidents of a fleet.
+  std::vector<FaultPeriod> fault_periods;
+  std::vector<Period> reboot_periods;
   std::vector<HostDeclarations> declarations;
   /// When each kind of alarm was raised.
   std::map<AlarmKind, EventSummary> alarms;

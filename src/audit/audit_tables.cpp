@@ -154,6 +154,22 @@ AuditRow make_failure_row(const AuditedHost& host, const FailedPeriod& failed) {
           format_duration(ceil<std::chrono::milliseconds>(failed.failed_duration))};
 }
 
+AuditTable make_incident_table(const FleetReport& report) {
+  AuditTable table{
+      "Incidents",
+      "Faults that hosts shared, by cause. A failed host was outside the tolerance during the "
+      "incident, although not necessarily because of it. Times are within about 20 s.",
+      {"Number", "From", "To", "Hosts", "Failed hosts", "Cause", "What happened"}};
+  for (const AuditIncident& incident : report.incidents) {
+    table.rows.push_back({std::to_string(table.rows.size() + 1), format_begin(incident.period),
+                          format_end(incident.period), std::to_string(incident.host_indexes.size()),
+                          std::to_string(incident.failed_host_count),
+                          std::string(get_name(incident.cause)),
+                          describe_incident(incident) + ". " + explain_incident(incident)});
+  }
+  return table;
+}
+
 AuditTable make_failed_period_table(const HostList& hosts, std::size_t failed_host_count) {
   AuditTable table{
       "Failed periods",
@@ -394,7 +410,8 @@ std::vector<AuditRow> make_summary_rows(const FleetReport& report) {
   std::vector<AuditRow> rows = {
       {"Hosts", std::to_string(report.hosts.size())},
       {"Failed hosts", std::to_string(report.totals.failed_host_count)},
-      {"Failed hosts, refined", std::to_string(report.totals.refined_failed_host_count)}};
+      {"Failed hosts, refined", std::to_string(report.totals.refined_failed_host_count)},
+      {"Failed periods outside incidents", std::to_string(report.count_unexplained_periods())}};
   append_grade_rows(rows, report.totals.period, report.tolerance, report.totals.durations);
   return rows;
 }
@@ -453,6 +470,7 @@ std::vector<AuditTable> make_fleet_tables(const FleetReport& report) {
     return std::pair(host->durations.get_share_within_tolerance(), !host->untraceable_period);
   });
   std::vector<AuditTable> tables = {
+      make_incident_table(report),
       make_failed_period_table(hosts, report.totals.failed_host_count),
       make_refined_failure_table(hosts, report.totals.refined_failed_host_count),
       make_traceability_table(hosts),

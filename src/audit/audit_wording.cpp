@@ -1,6 +1,10 @@
 #include "audit/audit_wording.h"
 
+#include <fmt/core.h>
+
 #include <array>
+
+#include "fleet/incident.h"
 
 namespace curlew {
 namespace {
@@ -86,6 +90,14 @@ std::string describe_failure(const FailedPeriod& failed) {
       text);
   append_sentences(
       limits, [](std::size_t index) { return kLimitSentences[index]; }, text);
+  std::vector<std::string> numbers;
+  for (const std::size_t index : failed.incident_indexes) {
+    numbers.push_back(std::to_string(index + 1));
+  }
+  if (!numbers.empty()) {
+    text += fmt::format(" See incident{} {}.", numbers.size() == 1 ? "" : "s",
+                        format_name_list(numbers, kMaxFailedPeriodCount));
+  }
   return text;
 }
 

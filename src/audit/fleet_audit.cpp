@@ -30,6 +30,12 @@ AuditedHost summarize_report(AuditReport report) {
     defects.push_back(fmt::format("{} more defects", defect_count - kMaxDefectCount));
     defects.shrink_to_fit();
   }
+  report.gaps.visit_elements([&reboots = report.host.reboot_periods](const GradedPeriod& gap) {
+    if ((gap.causes & to_causes(FailureCause::kReboot)).any() &&
+        reboots.size() < kMaxFaultPeriodCount) {
+      reboots.push_back(gap.period);
+    }
+  });
   return std::move(report.host);
 }
 
@@ -143,6 +149,16 @@ void add_host(FleetTotals& totals, std::size_t host_index, const GradeDurations&
 
 }  // namespace
 
+std::size_t FleetReport::count_unexplained_periods() const {
+  std::size_t count = 0;
+  for (const AuditedHost& host : hosts) {
+    count += std::ranges::count_if(host.failed_periods, [](const FailedPeriod& failed) {
+      return failed.incident_indexes.empty();
+    });
+  }
+  return count;
+}
+
 Result<std::vector<HostDirectories>> group_directories(
     std::span<const std::filesystem::path> state_directories, bool joins_machines) {
   std::vector<HostDirectories> hosts;
@@ -189,6 +205,7 @@ Result<FleetReport> audit_fleet(std::span<const HostDirectories> hosts,
                                                                  results[index].error().message));
   }
   compare_identities(report.hosts);
+  report.incidents = find_audit_incidents(report.hosts);
   report.days = list_days(report);
   for (std::size_t index = 0; index < report.hosts.size(); ++index) {
     add_host(report.totals, index, report.hosts[index].durations);

@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "audit/audit_incidents.h"
 #include "audit/host_audit.h"
 
 namespace curlew {
@@ -31,6 +32,10 @@ struct FleetReport {
   std::vector<FleetTotals> days;
   /// In the order of their first state directories.
   std::vector<AuditedHost> hosts;
+  std::vector<AuditIncident> incidents;
+
+  /// Returns the number of failed periods that overlap no incident of their host.
+  [[nodiscard]] std::size_t count_unexplained_periods() const;
 };
 
 /// The state directories of one host.

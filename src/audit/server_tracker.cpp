@@ -26,6 +26,8 @@ void ServerTracker::add_block(const HistoryBlock& block, const Period& period) {
     server_indexes_[index] = add_server(block.servers[index], period, server_indexes_[index]);
     add_rejections(block, index, server_indexes_[index]);
   }
+  report_.host.site = block.site;
+  add_delay_faults(block, period);
 }
 
 void ServerTracker::finish_report() {
@@ -39,7 +41,13 @@ void ServerTracker::finish_report() {
     // Rejections overlap after a backward jump, and their sum must not exceed the period.
     server.rejected_duration +=
         std::min(rejection.period.get_duration(), max_duration - server.rejected_duration);
+    if (const std::optional<PathFaultKind> kind = find_fault_kind(rejection.verdict)) {
+      add_fault_period({rejection.period, rejection.server_index, *kind});
+    }
   });
+  for (const auto& [key, fault] : open_faults_) {
+    close_fault_period(fault);
+  }
 }
 
 std::size_t ServerTracker::add_server(const ServerRecord& record, const Period& period,
@@ -88,6 +96,53 @@ void ServerTracker::add_rejections(const HistoryBlock& block, std::size_t block_
     } else if (!is_first) {
       close_rejection(std::exchange(previous, rejection));
     }
+  }
+}
+
+void ServerTracker::add_delay_faults(const HistoryBlock& block, const Period& period) {
+  for (std::size_t index = 0; index < block.servers.size(); ++index) {
+    for (const PathFault& fault : block.servers[index].delay_faults) {
+      const UnixTime begin = dater_.estimate_time(block.end_counter) - fault.age;
+      const Period part = requested_period_.intersect_with({begin, period.end});
+      if (!part.is_empty()) {
+        add_fault_period(
+            {part, server_indexes_[index], fault.kind, fault.direction, fault.delay_increase});
+      }
+    }
+  }
+}
+
+void ServerTracker::add_fault_period(const FaultPeriod& fault) {
+  const auto [entry, is_first] = open_faults_.try_emplace(
+      {fault.server_index, is_delay(fault.kind) ? PathFaultKind::kDetour : fault.kind,
+       fault.direction},
+      fault);
+  FaultPeriod& previous = entry->second;
+  if (is_first) {
+    return;
+  }
+  if (fault.period.begin > previous.period.end + kMinReportedSilence ||
+      fault.period.end < previous.period.begin) {
+    close_fault_period(std::exchange(previous, fault));
+    return;
+  }
+  // The size is the mean over the period.
+  const Period joined = previous.period.extend_over(fault.period);
+  const double weight =
+      1 - to_seconds(previous.period.get_duration()) / to_seconds(joined.get_duration());
+  previous.delay_increase +=
+      round_to_duration(weight * to_nanoseconds(fault.delay_increase - previous.delay_increase));
+  previous.kind = fault.kind;
+  previous.period = joined;
+}
+
+void ServerTracker::close_fault_period(const FaultPeriod& fault) {
+  std::vector<FaultPeriod>& faults = report_.host.fault_periods;
+  faults.push_back(fault);
+  if (faults.size() == 2 * kMaxFaultPeriodCount) {
+    std::ranges::stable_sort(faults, std::greater(),
+                             [](const FaultPeriod& other) { return other.period.get_duration(); });
+    faults.resize(kMaxFaultPeriodCount);
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <map>
+#include <tuple>
 #include <vector>
 
 #include "audit/audit_report.h"
@@ -9,7 +10,7 @@
 
 namespace curlew {
 
-/// Adds a host's servers, their rejections and their references to its report.
+/// Adds a host's servers, their faults, their rejections and their references to its report.
 class ServerTracker {
  public:
   /// Keeps `dater` and `report`.
@@ -28,6 +29,10 @@ class ServerTracker {
                                        std::size_t likely_index);
   /// `block_index` and `server_index` are one server's indexes in `block` and in the report.
   void add_rejections(const HistoryBlock& block, std::size_t block_index, std::size_t server_index);
+  void add_delay_faults(const HistoryBlock& block, const Period& period);
+  /// Joins `fault` to the server's previous one of its kind and direction, if they touch.
+  void add_fault_period(const FaultPeriod& fault);
+  void close_fault_period(const FaultPeriod& fault);
   void close_rejection(ServerRejection rejection);
 
   const SpanDater& dater_;
@@ -38,6 +43,8 @@ class ServerTracker {
   std::vector<std::size_t> server_indexes_;
   /// The rejections that the next block may continue, by server index.
   std::map<std::size_t, ServerRejection> open_rejections_;
+  /// By server index, kind and direction. Congestion counts as a detour.
+  std::map<std::tuple<std::size_t, PathFaultKind, PathDirection>, FaultPeriod> open_faults_;
 };
 
 }  // namespace curlew

@@ -11,6 +11,7 @@
 #include "daemon/nts_session_output.h"
 #include "daemon/status_log.h"
 #include "daemon/trace_output.h"
+#include "host/resume_plan.h"
 
 namespace curlew {
 namespace {
@@ -146,6 +147,7 @@ void Daemon::start_save(ByteView encoded_calibration) {
 
 void Daemon::handle_exchange(const Exchange& exchange) {
   links_[exchange.server_index].record_exchange();
+  path_monitor_.add_exchange(exchange);
   for (const auto& output : outputs_) {
     output->handle_exchange(exchange);
   }
@@ -203,6 +205,10 @@ void Daemon::start_host(const LoadedCalibrations& calibrations) {
   host_settings_.distrust_record = distrust_file_.get_record();
   copy_lookups_to_settings();
   settings_counter_ = page_.counter.read_ticks();
+  const CounterIdentity& identity = host_settings_.counter_identity;
+  path_monitor_ = {
+      CounterScale(make_resume_plan(identity, calibrations, settings_counter_).ticks_per_second),
+      identity.nominal_ticks_per_second};
   host_ = std::make_unique<Host>(host_settings_, calibrations, page_writer_, nonce_source_,
                                  static_cast<HostActions&>(*this), settings_counter_);
 }
@@ -471,12 +477,15 @@ void Daemon::collect_status(CounterTicks now) {
   log_status_changes(status_.host, host_status, log_);
   status_.host = std::move(host_status);
   status_.tolerance = config_.tolerance;
+  status_.site = config_.site;
+  status_.min_delay_increase = config_.min_delay_increase;
   status_.update_time = read_host_monotonic_clock();
   status_.has_synchronized = status_.has_synchronized || status_.host.estimate;
   status_.links.clear();
   for (std::size_t index = 0; index < links_.size(); ++index) {
     status_.links.push_back(links_[index].get_status());
   }
+  path_monitor_.update_faults(status_, config_.min_delay_increase, now);
   status_.output_errors.clear();
   if (!runtime_error_.get_error().empty()) {
     status_.output_errors.push_back(runtime_error_.get_error());

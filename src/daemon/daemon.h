@@ -12,6 +12,7 @@
 #include "daemon/distrust_file.h"
 #include "daemon/output.h"
 #include "daemon/page_settings.h"
+#include "daemon/path_monitor.h"
 #include "daemon/published_page.h"
 #include "daemon/runtime_link.h"
 #include "daemon/server_links.h"
@@ -128,6 +129,7 @@ class Daemon final : private HostActions {
   std::optional<DaemonConfig> pending_config_;
   SteadyTime reload_deadline_;
   DaemonStatus status_;
+  PathMonitor path_monitor_{scale_, scale_.get_ticks_per_second()};
   /// Of earlier hosts. An alert on the count's increase would miss one just before a restart.
   std::uint64_t earlier_contradiction_count_ = read_daemon_status(config_.runtime_directory)
                                                    .value_or(DaemonReport{})

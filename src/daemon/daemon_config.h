@@ -88,6 +88,10 @@ struct DaemonConfig {
   bool is_relay = false;
   /// The bound that the host must keep. Only the alerts use it.
   Duration tolerance = std::chrono::microseconds{100};
+  /// The label of the host's metrics and history; empty if it has none.
+  std::string site;
+  /// The smallest increase of a round trip that the daemon reports as a fault of the path.
+  Duration min_delay_increase = std::chrono::microseconds{500};
   /// Unset selects the TSC where the kernel uses it, and CLOCK_MONOTONIC_RAW elsewhere.
   std::optional<CounterKind> counter_kind;
   LogLevel log_level = LogLevel::kInfo;

@@ -92,14 +92,21 @@ void visit_extension(MaybeConst<DaemonStatus> auto& status, std::uint32_t versio
       visitor(server.kind, server.grandmaster);
     }
   }
+  if (version > 5) {
+    visitor(status.site, status.min_delay_increase);
+    for (auto& link : status.links) {
+      visitor(link.faults);
+    }
+  }
 }
 
-struct StatusFormat : FixedWidthFormat {
+struct StatusFormat : PathFaultFormat {
   // With these limits, every payload fits in a slot of the status file.
   static constexpr std::size_t kMaxStringSize = 320;
   static constexpr std::size_t kMaxElementCount = kMaxServerCount;
   static_assert(kAlarmKindCount <= kMaxElementCount);
 
+  using PathFaultFormat::is_defined;
   static bool is_defined(AlarmKind kind) {
     return static_cast<std::size_t>(kind) < kAlarmKindCount;
   }

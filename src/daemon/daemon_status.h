@@ -6,12 +6,13 @@
 #include <vector>
 
 #include "common/byte_stream.h"
+#include "history/path_fault.h"
 #include "host/freeze_detection.h"
 #include "host/host_status.h"
 
 namespace curlew {
 
-inline constexpr std::uint32_t kStatusVersion = 5;
+inline constexpr std::uint32_t kStatusVersion = 6;
 /// The previous release, whose daemon runs until an upgrade restarts it.
 inline constexpr std::uint32_t kOldestStatusVersion = 2;
 
@@ -39,6 +40,8 @@ struct LinkStatus {
   /// The current resolver or socket error; otherwise empty.
   std::string error;
   HardwareTimestampUse hardware_timestamps;
+  /// From version 6.
+  std::vector<PathFault> faults;
 };
 
 /// What one curlewd process reports about itself.
@@ -65,6 +68,9 @@ struct DaemonStatus {
   std::optional<Duration> tolerance;
   /// From version 4.
   std::optional<FreezeDetection> freeze_detection;
+  /// These two are of the configuration; from version 6.
+  std::string site;
+  std::optional<Duration> min_delay_increase;
 };
 
 /// Appends the payload that docs/reference/status-file.md specifies.

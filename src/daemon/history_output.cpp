@@ -43,6 +43,10 @@ void HistoryOutput::handle_alarm(const Alarm& alarm) {
 
 void HistoryOutput::handle_status(const HostStatus& status, CounterTicks now) {
   recorder_.record_status(status, get_addresses(), now);
+  recorder_.record_site(config_.site);
+  for (std::size_t index = 0; index < daemon_status_.links.size(); ++index) {
+    recorder_.record_path_faults(index, daemon_status_.links[index].faults);
+  }
   record_clock_sample();
   // The write needs time too.
   if (!ended_pages_.empty() ||

@@ -11,7 +11,7 @@ namespace curlew {
 namespace {
 
 constexpr std::array<std::uint8_t, 8> kMagic = {'C', 'U', 'R', 'L', 'E', 'W', 'H', 'B'};
-constexpr std::uint32_t kVersion = 6;
+constexpr std::uint32_t kVersion = 7;
 
 template <typename Element>
 void write_list(ByteWriter& writer, const std::vector<Element>& list, const auto& write_element) {
@@ -180,6 +180,34 @@ void visit_version_6_fields(MaybeConst<HistoryBlock> auto& block, auto visitor) 
   visitor(block.withdrawals);
 }
 
+void visit_version_7_fields(MaybeConst<HistoryBlock> auto& block, auto visitor) {
+  visitor(block.site);
+  for (auto& server : block.servers) {
+    visitor(server.delay_faults);
+  }
+}
+
+/// `block` may hold the fields of an earlier block.
+void read_version_7_fields(ByteReader& reader, std::uint32_t version, HistoryBlock& block) {
+  block.site.clear();
+  for (ServerRecord& server : block.servers) {
+    server.delay_faults.clear();
+  }
+  if (version < 7) {
+    return;
+  }
+  visit_version_7_fields(block, FieldDecoder<PathFaultFormat>{reader});
+  const auto is_in_range = [](Duration value) {
+    return value >= Duration::zero() && value < kTimestampLimit;
+  };
+  for (const ServerRecord& server : block.servers) {
+    for (const PathFault& fault : server.delay_faults) {
+      reader.require_valid(is_delay(fault.kind) && is_in_range(fault.delay_increase) &&
+                           is_in_range(fault.age));
+    }
+  }
+}
+
 Bytes encode_payload(const HistoryBlock& block) {
   Bytes payload;
   ByteWriter writer(payload);
@@ -213,6 +241,7 @@ Bytes encode_payload(const HistoryBlock& block) {
   write_version_4_fields(writer, block);
   visit_version_5_fields(block, FieldEncoder<Version5Format>{writer});
   visit_version_6_fields(block, FieldEncoder<Version5Format>{writer});
+  visit_version_7_fields(block, FieldEncoder<PathFaultFormat>{writer});
   FieldEncoder{writer}(block.is_continued);
   return payload;
 }
@@ -291,6 +320,7 @@ bool is_incomplete_block(ByteView bytes) {
   if (version >= 6) {
     visit_version_6_fields(block, FieldDecoder<Version5Format>{payload_reader});
   }
+  read_version_7_fields(payload_reader, version, block);
   block.is_continued = false;
   if (version >= 4) {
     FieldDecoder{payload_reader}(block.is_continued);

@@ -13,6 +13,7 @@
 #include "curlew/segment.h"
 #include "estimator/exchange.h"
 #include "estimator/server_error.h"
+#include "history/path_fault.h"
 #include "host/counter_identity.h"
 #include "host/host_status.h"
 
@@ -103,6 +104,8 @@ struct ServerRecord {
   std::optional<UnixTime> route_change_time;
   /// Of the current route; from version 4.
   std::optional<Duration> min_round_trip;
+  /// The detours and the congestion at the end of the block; from version 7.
+  std::vector<PathFault> delay_faults;
 
   /// Compares everything that starts a new block, except the address.
   [[nodiscard]] bool has_settings_of(const ServerRecord& other) const {
@@ -154,6 +157,8 @@ struct HistoryBlock {
   /// From the first to the last time in the block at which the host invalidated published proofs,
   /// or zeros if it did not. Unset before version 6.
   std::optional<CounterRange> withdrawals;
+  /// Of the configuration; from version 7.
+  std::string site;
 
   [[nodiscard]] CounterRunKey get_run_key() const {
     return {counter_identity.boot_id, counter_identity.source_name, run_id};

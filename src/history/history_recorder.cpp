@@ -139,6 +139,14 @@ void HistoryRecorder::take_blocks(CounterTicks now, UnixTime system_time,
   has_unwritten_assumption_ = false;
 }
 
+void HistoryRecorder::record_path_faults(std::size_t server_index,
+                                         std::span<const PathFault> faults) {
+  std::vector<PathFault> delay_faults;
+  std::ranges::copy_if(faults, std::back_inserter(delay_faults), is_delay, &PathFault::kind);
+  block_.servers[server_index].delay_faults = current_servers_[server_index].delay_faults =
+      delay_faults;
+}
+
 void HistoryRecorder::record_servers(const HostStatus& status,
                                      std::span<const std::string> addresses) {
   std::vector<ServerRecord> servers;

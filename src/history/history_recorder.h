@@ -28,6 +28,10 @@ class HistoryRecorder {
   /// Applies to the current block and later ones.
   void record_host_name(std::string host_name) { block_.host_name = std::move(host_name); }
 
+  void record_site(const std::string& site) { block_.site = site; }
+  /// Call after record_status(). Keeps the detours and the congestion among `faults`.
+  void record_path_faults(std::size_t server_index, std::span<const PathFault> faults);
+
   /// Keeps the servers, the declarations, the limit and the verdicts if they have changed.
   /// `addresses` has one element for each server.
   void record_status(const HostStatus& status, std::span<const std::string> addresses,

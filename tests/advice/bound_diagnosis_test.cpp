@@ -48,6 +48,23 @@ TEST_F(BoundDiagnosisTest, StandingQueueIsNoLongerRoute) {
   EXPECT_EQ(diagnose().cause, BoundCause::kLongerRoute);
 }
 
+TEST_F(BoundDiagnosisTest, NamesTheRerouteThatLeavesADistantServerToDecide) {
+  paths.push_back({"c1", 680us, 1us});
+  *paths[1].min_round_trip += 3ms;
+  paths[1].route_increase = 3ms;
+  const BoundDiagnosis diagnosis = diagnose();
+  EXPECT_EQ(diagnosis.cause, BoundCause::kLongerRoute);
+  EXPECT_EQ(diagnosis.server_name, "b1");
+  EXPECT_THAT(diagnosis.remedy, testing::StartsWith("restore the route to b1"));
+}
+
+TEST_F(BoundDiagnosisTest, IgnoresTheRerouteOfAServerThatWouldNotDecide) {
+  remote.min_delays = {};
+  paths.push_back(
+      {.name = "c1", .min_round_trip = 3680us, .root_distance = 1us, .route_increase = 3ms});
+  EXPECT_EQ(diagnose().cause, BoundCause::kDistance);
+}
+
 TEST_F(BoundDiagnosisTest, WidthWithoutAQueueIsDrift) {
   EXPECT_EQ(diagnose(100us).cause, BoundCause::kDrift);
 }

@@ -120,9 +120,9 @@ TEST(StatusFileTest, WriteInterruptedAtAnyByteLeavesThePreviousStatus) {
 TEST(StatusFileTest, ForeignFileIsAnErrorAndNotAnAbsentDaemon) {
   const TemporaryDirectory directory;
   EXPECT_EQ(read_daemon_status(directory.get_path()).value().liveness, Liveness::kAbsent);
-  directory.write_file("status", std::string("CWST\6\0\0\0________", 16));
+  directory.write_file("status", std::string("CWST\7\0\0\0________", 16));
   EXPECT_THAT(read_daemon_status(directory.get_path()).error().message,
-              ContainsRegex("version 2 to 5, got 6"));
+              ContainsRegex("version 2 to 6, got 7"));
 }
 
 TEST(StatusFileTest, ReadsBackEveryServiceLimit) {

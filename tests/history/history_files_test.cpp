@@ -80,11 +80,15 @@ TEST_F(HistoryFilesTest, ReadsBlocksOfEveryVersionFromOneFile) {
   version_5_block.spans[0].undeclared_margins = {70'000, 80'000};
   version_5_block.servers[1].declarations.healthy_state = {20us, 1, 16s, 0x4750'5300};
   version_5_block.is_freeze_detectable = false;
-  HistoryBlock block = version_5_block;
-  block.withdrawals = {6'000'000'000, 7'000'000'000};
+  HistoryBlock version_6_block = version_5_block;
+  version_6_block.withdrawals = {6'000'000'000, 7'000'000'000};
+  HistoryBlock block = version_6_block;
+  block.site = "london";
+  block.servers[1].delay_faults = {{PathFaultKind::kDetour, PathDirection::kForward, 3ms, 20s},
+                                   {PathFaultKind::kCongestion, PathDirection::kReverse, 1ms, 9s}};
   Bytes bytes;
   append_history_block(block, bytes);
-  for (const char* version : {"v6", "v5", "v4", "v3", "v2", "v1"}) {
+  for (const char* version : {"v7", "v6", "v5", "v4", "v3", "v2", "v1"}) {
     ByteWriter(bytes).write_bytes(read_fixture(std::filesystem::path("audit/fixtures") / version /
                                                "history/0000000001.history"));
     append_history_block(block, bytes);
@@ -93,9 +97,9 @@ TEST_F(HistoryFilesTest, ReadsBlocksOfEveryVersionFromOneFile) {
   std::vector<HistoryBlock> blocks;
   const auto add_block = [&blocks](const HistoryBlock& decoded) { blocks.push_back(decoded); };
   EXPECT_THAT(decode_history_blocks(bytes, add_block), testing::IsEmpty());
-  EXPECT_THAT(blocks,
-              ElementsAre(block, block, block, version_5_block, block, version_4_block, block,
-                          version_3_block, block, version_2_block, block, make_block(1), block));
+  EXPECT_THAT(blocks, ElementsAre(block, block, block, version_6_block, block, version_5_block,
+                                  block, version_4_block, block, version_3_block, block,
+                                  version_2_block, block, make_block(1), block));
 }
 
 TEST_F(HistoryFilesTest, TruncationOrCorruptionAtAnyByteCostsThatBlockOnly) {

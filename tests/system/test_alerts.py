@@ -1,23 +1,17 @@
 """The Prometheus alert rules, on recorded series and on running hosts."""
 
 import contextlib
-import http.client
 import json
 import subprocess
 import time
-from collections.abc import Callable, Iterator
 from pathlib import Path
-from socket import SOCK_STREAM
-from typing import Any
 
 import pytest
 from curlew_daemon import Host
-from programs import find_free_port, start_program, wait_until
-from prometheus import ALERT_RULES, PROMETHEUS, run_promtool
+from programs import start_program, wait_until
+from prometheus import ALERT_RULES, run_promtool, start_prometheus
 from scripted_server import ScriptedServer, start_scripted_servers
 
-# The longest that the rules support.
-SCRAPE_INTERVAL_S = 15
 HOSTS_PER_SITE = 2
 
 # The summary of each firing alert, by its name, site and server.
@@ -79,46 +73,15 @@ def start_site(
     return servers, addresses
 
 
-@contextlib.contextmanager
-def start_prometheus(
-    directory: Path, site_targets: dict[str, list[str]]
-) -> Iterator[Callable[[str], Any]]:
-    """Yields a function that returns the data of a path of the HTTP API."""
-    groups = [{"targets": value, "labels": {"site": key}} for key, value in site_targets.items()]
-    config = {
-        "global": {"scrape_interval": f"{SCRAPE_INTERVAL_S}s"},
-        "rule_files": [str(ALERT_RULES)],
-        "scrape_configs": [{"job_name": "curlew", "static_configs": groups}],
-    }
-    (directory / "prometheus.yml").write_text(json.dumps(config))
-    address = f"127.0.0.1:{find_free_port(SOCK_STREAM)}"
-
-    def query_api(path: str) -> Any:
-        with contextlib.closing(http.client.HTTPConnection(address)) as connection:
-            try:
-                connection.request("GET", f"/api/v1/{path}")
-            except ConnectionRefusedError:
-                return None
-            response = connection.getresponse()
-            return json.load(response)["data"] if response.status == 200 else None
-
-    with start_program(
-        PROMETHEUS,
-        *(f"--config.file={directory}/prometheus.yml", f"--storage.tsdb.path={directory}/data"),
-        *(f"--web.listen-address={address}", "--log.level=warn"),
-    ):
-        wait_until(lambda: query_api("alerts"), "Prometheus")
-        yield query_api
-
-
 def test_live_faults_alert_within_a_minute_and_a_quiet_site_does_not(tmp_path: Path) -> None:
     with contextlib.ExitStack() as stack:
         servers, faulty_targets = start_site(stack, tmp_path / "faulty", "")
         # Scripted servers on a loaded machine may not keep the default tolerance.
-        quiet_targets = start_site(stack, tmp_path / "quiet", 'tolerance = "800us"')[1]
+        quiet_settings = 'tolerance = "800us"\nmin_delay_increase = "2ms"'
+        quiet_targets = start_site(stack, tmp_path / "quiet", quiet_settings)[1]
         query_api = stack.enter_context(
             start_prometheus(tmp_path, {"faulty": faulty_targets, "quiet": quiet_targets})
-        )
+        ).query_api
 
         def get_alerts() -> Alerts:
             return {

@@ -22,6 +22,7 @@ void add_nic_commands(Command& program, const GlobalOptions& global);  // enable
 void add_survey_command(Command& program, const GlobalOptions& global);
 void add_accept_jump_command(Command& program, const GlobalOptions& global);
 void add_metrics_command(Command& program, const GlobalOptions& global);
+void add_fleet_command(Command& program, const GlobalOptions& global);
 void add_audit_command(Command& program, const GlobalOptions& global);
 void add_publish_command(Command& program, const GlobalOptions& global);
 void add_replay_command(Command& program);

@@ -17,6 +17,7 @@ void define_program(Command& program) {
   add_survey_command(program, options);
   add_accept_jump_command(program, options);
   add_metrics_command(program, options);
+  add_fleet_command(program, options);
   add_merge_command(program, options);
   add_publish_command(program, options);
   add_replay_command(program);

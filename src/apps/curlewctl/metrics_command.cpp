@@ -3,16 +3,15 @@
 
 #include "apps/curlewctl/commands.h"
 #include "apps/curlewctl/status/snapshot_formats.h"
+#include "platform/metrics/exporter_port.h"
 #include "platform/signal_mask.h"
 
 namespace curlew {
 namespace {
 
-constexpr std::uint16_t kDefaultPort = 9823;
-
 struct MetricsOptions {
   bool is_serving = false;
-  std::string listen_address = fmt::format("127.0.0.1:{}", kDefaultPort);
+  std::string listen_address = fmt::format("127.0.0.1:{}", kDefaultExporterPort);
 };
 
 Result<int> export_metrics(const MetricsOptions& options, const GlobalOptions& global) {
@@ -26,7 +25,7 @@ Result<int> export_metrics(const MetricsOptions& options, const GlobalOptions& g
     return kExitSuccess;
   }
   CURLEW_ASSIGN_OR_RETURN(const auto address,
-                          parse_socket_address(options.listen_address, kDefaultPort));
+                          parse_socket_address(options.listen_address, kDefaultExporterPort));
   std::signal(SIGPIPE, SIG_IGN);
   const sigset_t signals = block_signals({SIGINT, SIGTERM});
   const auto wait_for_signal = [&signals](const SocketAddress& bound_address) {

@@ -53,6 +53,7 @@ void MetricList::add_sample(std::string_view name, std::string_view help, Sample
   }
   prometheus::ClientMetric& metric = family->metric.emplace_back();
   metric.label = std::move(labels);
+  metric.label.insert(metric.label.end(), common_labels_.begin(), common_labels_.end());
   metric.counter.value = metric.gauge.value = *value.get_number();
 }
 

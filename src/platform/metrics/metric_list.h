@@ -41,11 +41,17 @@ class MetricList {
   void add_sample(std::string_view name, std::string_view help, SampleValue value,
                   Labels labels = {});
 
+  /// Adds a label to every later sample.
+  void add_common_label(std::string name, std::string value) {
+    common_labels_.push_back({std::move(name), std::move(value)});
+  }
+
   [[nodiscard]] std::vector<prometheus::MetricFamily> take_families() {
     return std::move(families_);
   }
 
  private:
+  Labels common_labels_;
   std::vector<prometheus::MetricFamily> families_;
 };
 

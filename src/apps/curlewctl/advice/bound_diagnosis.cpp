@@ -22,6 +22,9 @@ constexpr Duration kMaxHostLatency = std::chrono::microseconds{75};
 /// Smaller queues are empty often enough for the lowest round trip to be that of the route.
 constexpr Duration kMinStandingQueue = std::chrono::microseconds{300};
 
+/// The members of a multipath route differ by less.
+constexpr Duration kMinRerouteExcess = std::chrono::microseconds{300};
+
 /// Returns the undeclared one-way delay that all paths had before their route changes.
 Duration find_common_delay(std::span<const PathDescription> paths) {
   Duration delay = Duration::max();
@@ -31,6 +34,24 @@ Duration find_common_delay(std::span<const PathDescription> paths) {
     }
   }
   return delay;
+}
+
+/// Returns a path that would narrow the bound of `deciding_path` if it had its earlier route.
+const PathDescription* find_rerouted_path(const PathDescription& deciding_path,
+                                          std::span<const PathDescription> paths) {
+  const auto get_earlier_width = [paths](const PathDescription& path) {
+    return path.get_undeclared_delay() + path.root_distance.value_or(Duration::zero()) -
+           compute_route_excess(path, paths) / 2;
+  };
+  const PathDescription* best_path = &deciding_path;
+  for (const PathDescription& path : paths) {
+    if (compute_route_excess(path, paths) >= kMinRerouteExcess &&
+        path.half_width >= deciding_path.half_width &&
+        get_earlier_width(path) <= get_earlier_width(*best_path)) {
+      best_path = &path;
+    }
+  }
+  return compute_route_excess(*best_path, paths) >= kMinRerouteExcess ? best_path : nullptr;
 }
 
 std::string format_microseconds(Duration duration) {
@@ -142,6 +163,14 @@ std::optional<BoundDiagnosis> diagnose_bound(const std::vector<PathDescription>&
   const auto sizes = split_half_width(*path, paths).sizes;
   const auto* const largest = std::ranges::max_element(sizes);
   const auto cause = static_cast<BoundCause>(largest - sizes.begin());
+  // After a reroute, a more distant server decides the bound, but its distance is not the cause.
+  if (const PathDescription* rerouted = find_rerouted_path(*path, paths);
+      rerouted != nullptr && cause == BoundCause::kDistance) {
+    const Duration excess = compute_route_excess(*rerouted, paths) / 2;
+    auto [description, remedy] = explain_cause(BoundCause::kLongerRoute, excess, *rerouted, "");
+    return BoundDiagnosis{BoundCause::kLongerRoute, rerouted->name, std::min(excess, *largest),
+                          std::move(description), std::move(remedy)};
+  }
   auto [description, remedy] =
       explain_cause(cause, *largest, *path, advise_on_bound(paths, tolerated_liar_count));
   return BoundDiagnosis{cause, path->name, *largest, std::move(description), std::move(remedy)};

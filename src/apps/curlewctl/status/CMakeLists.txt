@@ -1,1 +1,2 @@
-curlew_add_library(curlew_status curlew_advice curlew_daemon curlew_metrics nlohmann_json::nlohmann_json)
+curlew_add_library(curlew_status curlew_advice curlew_daemon curlew_fleet curlew_metrics
+                   nlohmann_json::nlohmann_json)

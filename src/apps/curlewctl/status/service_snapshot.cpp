@@ -62,15 +62,20 @@ BoundComposition decompose_bound(const Reading& reading, const BoundTerms& terms
           .midpoint_offset = Duration(reading.get_bound_ns()) - half_width};
 }
 
-void advance_ages(Duration elapsed, HostStatus& host) {
+void advance_ages(Duration elapsed, DaemonStatus& status) {
   const auto advance_age = [elapsed](std::optional<Duration>& age) {
     if (age) {
       *age += elapsed;
     }
   };
-  advance_age(host.last_save_age);
-  for (ServerStatus& server : host.servers) {
+  advance_age(status.host.last_save_age);
+  for (ServerStatus& server : status.host.servers) {
     advance_age(server.last_exchange_age);
+  }
+  for (LinkStatus& link : status.links) {
+    for (PathFault& fault : link.faults) {
+      fault.age += elapsed;
+    }
   }
 }
 
@@ -119,7 +124,7 @@ Result<ServiceSnapshot> take_service_snapshot(const std::filesystem::path& runti
   DaemonStatus& status = snapshot.report.status;
   const Duration now = read_host_monotonic_clock();
   snapshot.status_age = now - std::clamp(status.update_time, Duration::zero(), now);
-  advance_ages(snapshot.status_age, status.host);
+  advance_ages(snapshot.status_age, status);
   if (snapshot.reading.has_time() && status.host.estimate && status.host.bound_terms) {
     snapshot.bound_composition =
         decompose_bound(snapshot.reading, *status.host.bound_terms, status.host);

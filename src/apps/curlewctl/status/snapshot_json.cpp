@@ -55,6 +55,7 @@ Json make_json(const DaemonStatus& status) {
   return {{"limit", get_name(host.limit)},
           {"limit_description", get_description(host.limit)},
           {"tolerance_ns", make_json(status.tolerance)},
+          {"site", make_json_if(!status.site.empty(), status.site)},
           {"request_rate_hz", compute_request_rate_hz(host)},
           {"server_count", host.servers.size()},
           {"tolerated_liar_count", host.tolerated_liar_count},
@@ -97,6 +98,14 @@ Json make_json(const ServerStatus& server, const LinkStatus& link) {
   for (std::size_t index = 0; index < server.reply_counts.size(); ++index) {
     reply_counts[kReplyStatusNames[index]] = server.reply_counts[index];
   }
+  Json faults = Json::array();
+  for (const PathFault& fault : link.faults) {
+    const bool has_delay = is_delay(fault.kind);
+    faults.push_back({{"fault", get_name(fault.kind)},
+                      {"direction", make_json_if(has_delay, get_name(fault.direction))},
+                      {"delay_increase_ns", make_json_if(has_delay, fault.delay_increase.count())},
+                      {"age_ns", make_json(fault.age)}});
+  }
   return {
       {"name", server.name},
       {"address", make_json_if(!link.address.empty(), link.address)},
@@ -115,6 +124,7 @@ Json make_json(const ServerStatus& server, const LinkStatus& link) {
       {"forward_queueing_ns", make_json(server.diagnostics.forward_queueing)},
       {"reverse_queueing_ns", make_json(server.diagnostics.reverse_queueing)},
       {"route_increase_ns", make_json(server.diagnostics.route_increase)},
+      {"faults", std::move(faults)},
       {"route_compensated", server.diagnostics.route_compensated},
       {"root_distance_ns", make_json(server.root_distance)},
       {"min_forward_delay_ns", make_json(server.min_delays.forward)},

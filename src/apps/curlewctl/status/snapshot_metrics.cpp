@@ -87,6 +87,17 @@ void add_server_metrics(const ServerStatus& server, Duration route_excess, Metri
   }
 }
 
+void add_fault_metrics(const std::string& server_name, const PathFault& fault, MetricList& list) {
+  MetricList::Labels labels{{"server", server_name}, {"fault", std::string(get_name(fault.kind))}};
+  if (is_delay(fault.kind)) {
+    labels.push_back({"direction", std::string(get_name(fault.direction))});
+    list.add_sample("server_delay_increase_seconds", "How much longer than usual packets take.",
+                    fault.delay_increase, labels);
+  }
+  list.add_sample("server_fault_age_seconds", "Time since a current fault began.", fault.age,
+                  labels);
+}
+
 void add_daemon_metrics(const DaemonStatus& status, MetricList& list) {
   const HostStatus& host = status.host;
   list.add_sample("build_info", "1 for the version of the running curlewd.", 1,
@@ -100,6 +111,8 @@ void add_daemon_metrics(const DaemonStatus& status, MetricList& list) {
   list.add_sample("limit", "1 for the condition that limits the answer.", 1,
                   {{"limit", std::string(get_name(host.limit))}});
   list.add_sample("tolerated_liars", "Number of servers that may lie.", host.tolerated_liar_count);
+  list.add_sample("min_delay_increase_seconds", "The smallest delay increase that is a fault.",
+                  status.min_delay_increase);
   list.add_sample("baseline_rate_ppb", "Long-term mean of the rate.", host.baseline_rate);
   list.add_sample("contradictions_total", "Detected violations of the fault model.",
                   host.contradiction_count);
@@ -117,6 +130,9 @@ void add_daemon_metrics(const DaemonStatus& status, MetricList& list) {
   const std::vector<PathDescription> paths = describe_paths(host);
   for (std::size_t index = 0; index < paths.size(); ++index) {
     add_server_metrics(host.servers[index], compute_route_excess(paths[index], paths), list);
+    for (const PathFault& fault : status.links[index].faults) {
+      add_fault_metrics(host.servers[index].name, fault, list);
+    }
     const HardwareTimestampUse& use = status.links[index].hardware_timestamps;
     for (const auto& [direction, count] :
          {std::pair{"transmit", use.send_count}, {"receive", use.receive_count}}) {
@@ -129,6 +145,9 @@ void add_daemon_metrics(const DaemonStatus& status, MetricList& list) {
 }  // namespace
 
 void add_snapshot_metrics(const ServiceSnapshot& snapshot, MetricList& list) {
+  if (const std::string& site = snapshot.report.status.site; !site.empty()) {
+    list.add_common_label("site", site);
+  }
   list.add_sample("daemon_up", "Whether curlewd is running and responsive.",
                   snapshot.is_daemon_running());
   add_page_metrics(snapshot, list);

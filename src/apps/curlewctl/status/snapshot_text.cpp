@@ -8,6 +8,7 @@
 #include "common/duration_text.h"
 #include "common/text_table.h"
 #include "common/time_text.h"
+#include "fleet/incident.h"
 #include "ptp/time_scale.h"
 
 namespace curlew {
@@ -123,6 +124,23 @@ void add_grandmaster_rows(const HostStatus& host, Rows& rows) {
   }
 }
 
+void add_delay_rows(const DaemonStatus& status, Rows& rows) {
+  for (std::size_t index = 0; index < status.links.size(); ++index) {
+    for (const PathFault& fault : status.links[index].faults) {
+      if (is_delay(fault.kind)) {
+        const bool is_detour = fault.kind == PathFaultKind::kDetour;
+        const std::string description = describe_incident(
+            {.cause = is_detour ? IncidentCause::kDetour : IncidentCause::kCongestion,
+             .direction = fault.direction,
+             .delay_increase = fault.delay_increase,
+             .servers = {status.host.servers[index].name}});
+        rows.push_back({is_detour ? "Detour" : "Congestion",
+                        fmt::format("{}, for {}", description, format_rounded(fault.age))});
+      }
+    }
+  }
+}
+
 void add_daemon_rows(const ServiceSnapshot& snapshot, Rows& rows) {
   const DaemonStatus& status = snapshot.report.status;
   const HostStatus& host = status.host;
@@ -149,6 +167,7 @@ void add_daemon_rows(const ServiceSnapshot& snapshot, Rows& rows) {
       !votes.empty()) {
     rows.push_back({"Votes", std::move(votes)});
   }
+  add_delay_rows(status, rows);
   add_grandmaster_rows(host, rows);
   rows.push_back(
       {"Packets", fmt::format("{} sent, {} measured, {} dropped; {:.3g} requests/s",

@@ -1,0 +1,1 @@
+curlew_add_library(curlew_fleet curlew_common nlohmann_json::nlohmann_json)

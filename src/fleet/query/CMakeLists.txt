@@ -1,0 +1,1 @@
+curlew_add_library(curlew_fleet_query curlew_fleet curlew_http)

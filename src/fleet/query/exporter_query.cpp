@@ -1,0 +1,81 @@
+#include <fmt/format.h>
+
+#include <set>
+
+#include "common/system_clock.h"
+#include "fleet/fleet_sample.h"
+#include "fleet/query/fleet_query.h"
+#include "platform/metrics/exporter_port.h"
+
+namespace curlew {
+namespace {
+
+/// About 20 times the metrics of a host with 16 servers.
+constexpr std::size_t kMaxExporterResponseSize = std::size_t{1} << 20;
+constexpr std::size_t kMaxActiveScrapeCount = 128;
+
+/// Without its site.
+std::string make_exporter_url(const std::string& target) {
+  const std::size_t scheme_size = target.find("://");
+  if (scheme_size != std::string::npos) {
+    return target.find('/', scheme_size + 3) == std::string::npos ? target + "/metrics" : target;
+  }
+  const std::size_t colon_index = target.rfind(':');
+  const bool has_port = colon_index != std::string::npos && !target.ends_with(']');
+  return has_port ? fmt::format("http://{}/metrics", target)
+                  : fmt::format("http://{}:{}/metrics", target, kDefaultExporterPort);
+}
+
+Result<std::vector<FleetSample>> read_exporter_response(const Result<HttpResponse>& response,
+                                                        const ObservedHost& host) {
+  CURLEW_RETURN_IF_ERROR(response);
+  if (response->status != 200) {
+    return make_failure("HTTP status {}", response->status);
+  }
+  return parse_exporter_text(response->body, host);
+}
+
+}  // namespace
+
+Result<FleetObservation> query_exporters(std::span<const std::string> targets,
+                                         const HttpCredentials& credentials, Duration timeout,
+                                         std::vector<std::string>& errors) {
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
+  std::vector<ObservedHost> hosts;
+  std::vector<HttpRequest> requests;
+  std::set<std::string> urls;
+  for (const std::string& target : targets) {
+    const std::size_t site_size = target.find('=');
+    const bool has_site = site_size != std::string::npos && site_size < target.find_first_of(":/");
+    const ObservedHost host{target.substr(has_site ? site_size + 1 : 0),
+                            target.substr(0, has_site ? site_size : 0)};
+    const std::string url = make_exporter_url(host.name);
+    CURLEW_RETURN_IF_ERROR(check_http_url(url));
+    if (!urls.insert(url).second) {
+      return make_input_error("the exporter {} is given twice", url);
+    }
+    hosts.push_back(host);
+    requests.push_back({.url = url,
+                        .deadline = deadline,
+                        .accepts_compression = true,
+                        .max_body_size = kMaxExporterResponseSize});
+  }
+  CURLEW_ASSIGN_OR_RETURN(const auto client,
+                          HttpClient::create(credentials, kMaxActiveScrapeCount, 1));
+  // The exporters that answer do so at once.
+  const UnixTime time = read_system_clock();
+  const std::vector<Result<HttpResponse>> responses = client->run_requests(std::move(requests));
+  std::vector<FleetSample> samples;
+  for (std::size_t index = 0; index < hosts.size(); ++index) {
+    const ObservedHost& host = hosts[index];
+    if (auto host_samples = read_exporter_response(responses[index], host)) {
+      std::ranges::move(*host_samples, std::back_inserter(samples));
+    } else {
+      samples.push_back({FleetMetric::kUnreachable, {host.name, host.site}});
+      errors.push_back(fmt::format("{}: {}", host.name, host_samples.error().message));
+    }
+  }
+  return make_observation(samples, time);
+}
+
+}  // namespace curlew

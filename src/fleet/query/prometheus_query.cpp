@@ -1,0 +1,203 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+
+#include "common/text.h"
+#include "common/time_text.h"
+#include "fleet/fleet_sample.h"
+#include "fleet/query/fleet_query.h"
+
+namespace curlew {
+namespace {
+
+/// About ten times the faults of every path of 40,000 hosts.
+constexpr std::size_t kMaxQueryResponseSize = std::size_t{1} << 29;
+/// A longer list would exceed the limits of Prometheus on a regular expression.
+constexpr std::size_t kMaxInstanceListSize = 2000;
+
+struct MetricQuery {
+  FleetMetric metric{};
+  std::string expression;
+};
+
+/// Each "{0}" is the selector. An age is advanced from its scrape to the time of the query.
+constexpr auto kFleetExpressions = std::to_array<std::pair<FleetMetric, std::string_view>>({
+    {FleetMetric::kHostCount, "count by (site) (curlew_daemon_up{0})"},
+    {FleetMetric::kPollerCount, "count by (site, server) (curlew_server_kind{0})"},
+    {FleetMetric::kWideBoundCount,
+     "count(curlew_error_bound_seconds{0} < +Inf > curlew_tolerance_seconds{0})"},
+    {FleetMetric::kOutdatedCount,
+     "count(curlew_daemon_up{0} == 1 unless curlew_min_delay_increase_seconds{0})"},
+    {FleetMetric::kFaultAge,
+     "max by (instance, site, server, fault, direction) (curlew_server_fault_age_seconds{0} + "
+     "time() "
+     "- timestamp(curlew_server_fault_age_seconds{0}))"},
+    {FleetMetric::kDelayIncrease,
+     "max by (instance, site, server, fault, direction) (curlew_server_delay_increase_seconds{0})"},
+    {FleetMetric::kUnsynchronized,
+     "max by (instance, site, limit) (curlew_limit{0} and ignoring (limit) curlew_synchronized{0} "
+     "== 0)"},
+    {FleetMetric::kBootAge,
+     "min by (instance, site) ((curlew_host_uptime_seconds{0} < {1}) + time() - "
+     "timestamp(curlew_host_uptime_seconds{0}))"},
+    {FleetMetric::kDaemonDown, "max by (instance, site) (curlew_daemon_up{0} == 0)"},
+    {FleetMetric::kUnreachable,
+     "max by (instance, site) (up{0} == 0 unless on (instance) curlew_daemon_up{0})"},
+});
+
+/// Exact for the last 10 minutes, and within 10 minutes for the last day.
+constexpr std::string_view kLastReportExpression =
+    "time() - max by (instance, site) (max_over_time(timestamp(curlew_uptime_seconds{0})[10m:10s]) "
+    "or max_over_time(timestamp(curlew_uptime_seconds{0})[1d:10m]))";
+
+std::string quote_promql_text(std::string_view text) {
+  std::string quoted = "\"";
+  for (const char character : text) {
+    quoted += is_control_character(character) || character == '"' || character == '\\'
+                  ? fmt::format("\\x{:02x}", static_cast<unsigned char>(character))
+                  : std::string(1, character);
+  }
+  return quoted + '"';
+}
+
+std::string escape_regex_text(std::string_view text) {
+  std::string escaped;
+  for (const char character : text) {
+    const bool is_special =
+        std::string_view(R"(\.+*?()|[]{}^$)").find(character) != std::string::npos;
+    escaped.append(is_special ? 1 : 0, '\\').push_back(character);
+  }
+  return escaped;
+}
+
+Result<std::string> make_label_matchers(const std::vector<std::string>& labels) {
+  std::vector<std::string> matchers;
+  for (const std::string& label : labels) {
+    const std::string name = label.substr(0, label.find('='));
+    const auto is_name_character = [](unsigned char byte) {
+      return std::isalnum(byte) || byte == '_';
+    };
+    if (name == label || name.empty() || std::isdigit(static_cast<unsigned char>(name[0])) != 0 ||
+        !std::ranges::all_of(name, is_name_character)) {
+      return make_input_error("--label: expected NAME=VALUE with a Prometheus label name, got {}",
+                              quote_promql_text(label));
+    }
+    matchers.push_back(name + "=" + quote_promql_text(label.substr(name.size() + 1)));
+  }
+  return fmt::to_string(fmt::join(matchers, ","));
+}
+
+class PrometheusClient {
+ public:
+  PrometheusClient(HttpClient& client, std::string url, Duration timeout)
+      : client_(client),
+        url_(std::move(url)),
+        deadline_(std::chrono::steady_clock::now() + timeout) {
+    url_.erase(url_.find_last_not_of('/') + 1);
+  }
+
+  /// Runs the queries concurrently, and appends their results to `samples`.
+  Result<> run_queries(const std::vector<MetricQuery>& queries, std::optional<UnixTime> time,
+                       std::vector<FleetSample>& samples) const {
+    std::vector<HttpRequest> requests;
+    requests.reserve(queries.size());
+    for (const MetricQuery& query : queries) {
+      requests.push_back({.url = url_ + "/api/v1/query",
+                          .deadline = deadline_,
+                          .form_body = "query=" + escape_url_text(query.expression) +
+                                       (time ? "&time=" + escape_url_text(format_time(*time)) : ""),
+                          .accepts_compression = true,
+                          .max_body_size = kMaxQueryResponseSize});
+    }
+    const std::vector<Result<HttpResponse>> responses = client_.run_requests(std::move(requests));
+    for (std::size_t index = 0; index < responses.size(); ++index) {
+      CURLEW_RETURN_IF_ERROR(responses[index]);
+      CURLEW_ASSIGN_OR_RETURN(auto result, read_response(*responses[index], queries[index].metric));
+      std::ranges::move(result, std::back_inserter(samples));
+    }
+    return {};
+  }
+
+ private:
+  [[nodiscard]] Result<std::vector<FleetSample>> read_response(const HttpResponse& response,
+                                                               FleetMetric metric) const {
+    // The body of a refusal may repeat the credentials.
+    if (response.status == 401 || response.status == 403) {
+      return make_failure("{}: HTTP status {}; check --password-file or --token-file", url_,
+                          response.status);
+    }
+    auto samples = parse_query_response(response.body, metric);
+    if (!samples) {
+      return make_failure("{}: HTTP status {}: {}", url_, response.status, samples.error().message);
+    }
+    return samples;
+  }
+
+  HttpClient& client_;
+  std::string url_;
+  std::chrono::steady_clock::time_point deadline_;
+};
+
+/// A host that is down exports nothing, so its site and the start of its outage are in the past.
+std::vector<MetricQuery> make_outage_queries(const std::vector<FleetSample>& samples,
+                                             const std::string& matchers) {
+  std::vector<std::string> patterns;
+  for (const FleetSample& sample : samples) {
+    if (sample.metric == FleetMetric::kDaemonDown || sample.metric == FleetMetric::kUnreachable) {
+      patterns.push_back(escape_regex_text(sample.labels.instance));
+    }
+  }
+  std::vector<MetricQuery> queries;
+  for (std::size_t index = 0; index < patterns.size(); index += kMaxInstanceListSize) {
+    const auto part =
+        std::span(patterns).subspan(index, std::min(kMaxInstanceListSize, patterns.size() - index));
+    const std::string selector = fmt::format(
+        "{{instance=~{},{}}}", quote_promql_text(fmt::to_string(fmt::join(part, "|"))), matchers);
+    queries.push_back({FleetMetric::kLastReportAge, fmt::format(kLastReportExpression, selector)});
+  }
+  return queries;
+}
+
+}  // namespace
+
+Result<FleetObservation> query_prometheus(const PrometheusQuery& query,
+                                          const HttpCredentials& credentials, Duration timeout) {
+  CURLEW_RETURN_IF_ERROR(check_http_url(query.url));
+  if (query.url.find_first_of("?#") != std::string::npos) {
+    return make_input_error("--prometheus: the URL must have no query and no fragment");
+  }
+  CURLEW_ASSIGN_OR_RETURN(const std::string matchers, make_label_matchers(query.labels));
+  CURLEW_ASSIGN_OR_RETURN(
+      const auto http_client,
+      HttpClient::create(credentials, kFleetExpressions.size(), kFleetExpressions.size()));
+  const PrometheusClient client(*http_client, query.url, timeout);
+
+  std::vector<FleetSample> samples;
+  std::optional<UnixTime> time = query.time;
+  if (!time) {
+    CURLEW_RETURN_IF_ERROR(client.run_queries({{{}, "vector(time())"}}, {}, samples));
+    if (samples.size() != 1 || !(samples[0].value > 0 && samples[0].value < 4e9)) {
+      return make_failure("{}: the query time() gave no valid time", query.url);
+    }
+    time = UnixTime{std::chrono::milliseconds{std::llround(1e3 * samples[0].value)}};
+    samples.clear();
+  }
+  std::vector<MetricQuery> queries;
+  queries.reserve(kFleetExpressions.size());
+  for (const auto& [metric, expression] : kFleetExpressions) {
+    queries.push_back({metric, fmt::format(fmt::runtime(expression), "{" + matchers + "}",
+                                           to_seconds(kRebootVisibility))});
+  }
+  CURLEW_RETURN_IF_ERROR(client.run_queries(queries, time, samples));
+  CURLEW_RETURN_IF_ERROR(client.run_queries(make_outage_queries(samples, matchers), time, samples));
+  FleetObservation observation = make_observation(samples, *time);
+  if (observation.sites.empty()) {
+    return make_failure("{} has no Curlew host with the labels {{{}}} at {}; check --label",
+                        query.url, matchers, format_time(*time));
+  }
+  return observation;
+}
+
+}  // namespace curlew

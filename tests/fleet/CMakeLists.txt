@@ -1,0 +1,1 @@
+curlew_add_test(fleet_test curlew_fleet)
