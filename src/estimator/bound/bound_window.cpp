@@ -45,11 +45,7 @@ std::optional<BoundWindow> BoundWindow::replay_log(ExchangeLog log,
   if (!bound) {
     return std::nullopt;
   }
-  BoundWindow window(settings, log.start);
-  window.compacted_round_count_ = log.rounds.size();
-  window.log_ = std::move(log);
-  window.bound_ = std::move(*bound);
-  return window;
+  return BoundWindow(settings, std::move(log), std::move(*bound));
 }
 
 bool BoundWindow::close_round(VoteRound round) {
@@ -79,38 +75,36 @@ bool BoundWindow::limit_length(Duration length) {
 }
 
 bool BoundWindow::move_window(CounterTime min_start) {
-  ExchangeLog log = log_;
-  log.move_window(min_start);
-  compact_log(log, std::nullopt);
-  std::optional<BoundWindow> moved = replay_log(std::move(log), settings_);
-  if (!moved) {
-    return false;
+  CompactedLog moved = compact_log(min_start, std::nullopt);
+  moved.swap_linked_exchanges(log_);
+  std::optional<CausalBound> bound = CausalBound::replay_log(moved.log, settings_);
+  const std::optional<BoundSnapshot> current = bound_.get_snapshot();
+  const std::optional<BoundSnapshot> next = bound ? bound->get_snapshot() : std::nullopt;
+  // Inside the fault model, both hold the true time and the true drift.
+  const bool is_consistent =
+      bound &&
+      (!current || !next ||
+       (next->time.overlaps_with(current->time) && next->drift.overlaps_with(current->drift)));
+  if (is_consistent && (next || !current)) {
+    *this = BoundWindow(settings_, std::move(moved.log), std::move(*bound));
+  } else {
+    moved.swap_linked_exchanges(log_);
   }
-  if (const std::optional<BoundSnapshot> current = bound_.get_snapshot()) {
-    const std::optional<BoundSnapshot> next = moved->bound_.get_snapshot();
-    if (!next) {
-      return true;
-    }
-    // Inside the fault model, both hold the true time and the true drift.
-    if (!next->time.overlaps_with(current->time) || !next->drift.overlaps_with(current->drift)) {
-      return false;
-    }
-  }
-  *this = std::move(*moved);
-  return true;
+  return is_consistent;
 }
 
-void BoundWindow::compact_log(ExchangeLog& log, const std::optional<DriftInterval>& drift) const {
+CompactedLog BoundWindow::compact_log(CounterTime min_start,
+                                      const std::optional<DriftInterval>& drift) const {
   const Duration min_length = compute_window_length(settings_.envelope, {});
-  log.compact_rounds(
+  return log_.make_compacted_log(
+      min_start,
       round_to_duration((drift ? kSavedSpacingShare : kSpacingShare) * to_nanoseconds(min_length)),
       std::max(min_length, kMaxLearningTime), drift);
 }
 
 ExchangeLog BoundWindow::make_compact_log() const {
-  ExchangeLog log = log_;
+  ExchangeLog log = compact_log(CounterTime::min(), bound_.get_integrator().get_drift()).log;
   log.open_round = {};
-  compact_log(log, bound_.get_integrator().get_drift());
   return log;
 }
 
@@ -120,9 +114,10 @@ std::optional<BoundSnapshot> BoundWindow::find_undeclared_snapshot() {
     if (!log_.has_declaration()) {
       return bound_.get_snapshot();
     }
-    ExchangeLog closed_log = log_;
-    closed_log.open_round = {};
-    undeclared_bound_ = CausalBound::replay_log(closed_log, settings_, DeclarationMode::kIgnored);
+    // add_rounds() passes the open round once it is closed.
+    VoteRound open_round = std::exchange(log_.open_round, {});
+    undeclared_bound_ = CausalBound::replay_log(log_, settings_, DeclarationMode::kIgnored);
+    log_.open_round = std::move(open_round);
   } else if (undeclared_bound_ && !undeclared_bound_->add_rounds(
                                       std::span(log_.rounds).subspan(undeclared_round_count_))) {
     undeclared_bound_.reset();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <utility>
 
 #include "estimator/bound/causal_bound.h"
 
@@ -53,8 +54,16 @@ class BoundWindow {
   [[nodiscard]] const CausalBound& get_bound() const { return bound_; }
 
  private:
+  /// `bound` is the replay of `log`.
+  BoundWindow(const EstimatorSettings& settings, ExchangeLog log, CausalBound bound)
+      : settings_(settings),
+        log_(std::move(log)),
+        bound_(std::move(bound)),
+        compacted_round_count_(log_.rounds.size()) {}
+
   /// `drift` is set for a log that is to be saved.
-  void compact_log(ExchangeLog& log, const std::optional<DriftInterval>& drift) const;
+  [[nodiscard]] CompactedLog compact_log(CounterTime min_start,
+                                         const std::optional<DriftInterval>& drift) const;
   /// Replaces the log by a compacted one that starts at `min_start` or later.
   [[nodiscard]] bool move_window(CounterTime min_start);
 

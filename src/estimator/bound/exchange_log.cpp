@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <array>
+#include <limits>
 #include <optional>
+#include <ranges>
 #include <utility>
 
 #include "estimator/bound/source_limits.h"
@@ -64,66 +66,69 @@ void select_tightest(std::vector<LimitPoint>& points, std::optional<double> drif
   }
 }
 
-/// Merges consecutive rounds. Its buffers are reused.
+/// Selects the exchanges of consecutive rounds. Its buffers are reused.
 class RoundMerger {
  public:
-  /// Returns the last of `rounds`, with the resets and the tightest exchanges of them all.
-  VoteRound merge_rounds(std::span<VoteRound> rounds, const std::optional<DriftInterval>& drift) {
-    std::bitset<kMaxServerCount> reset_servers;
-    exchanges_.clear();
-    for (VoteRound& round : rounds) {
-      if (round.reset_servers.any()) {
-        reset_servers |= round.reset_servers;
-        std::erase_if(exchanges_, [&](const Exchange* exchange) {
-          return round.reset_servers[exchange->server_index];
-        });
+  /// Returns the tightest exchanges of `rounds` that were sent from `start` on, and that no later
+  /// one of `rounds` resets.
+  std::vector<Exchange> merge_exchanges(std::span<const VoteRound> rounds, CounterTime start,
+                                        const std::optional<DriftInterval>& drift) {
+    candidates_.clear();
+    last_indexes_.fill(kNoIndex);
+    for (const VoteRound& round : rounds) {
+      for (std::size_t index = 0; round.reset_servers.any() && index < kMaxServerCount; ++index) {
+        last_indexes_[index] = round.reset_servers[index] ? kNoIndex : last_indexes_[index];
       }
-      for (Exchange& exchange : round.exchanges) {
-        exchanges_.push_back(&exchange);
+      for (const Exchange& exchange : round.exchanges) {
+        if (exchange.counter_send >= start) {
+          candidates_.push_back(
+              {&exchange, std::exchange(last_indexes_[exchange.server_index], candidates_.size())});
+        }
       }
     }
-    is_kept_.assign(exchanges_.size(), false);
-    std::bitset<kMaxServerCount> selected_servers;
-    for (const Exchange* exchange : exchanges_) {
-      if (const std::size_t index = exchange->server_index; !selected_servers[index]) {
-        selected_servers[index] = true;
-        select_exchanges(index, drift);
+    for (const std::size_t last_index : last_indexes_) {
+      if (last_index != kNoIndex) {
+        select_exchanges(last_index, drift);
       }
     }
     std::vector<Exchange> kept;
-    kept.reserve(std::ranges::count(is_kept_, true));
-    for (std::size_t index = 0; index < exchanges_.size(); ++index) {
-      if (is_kept_[index]) {
-        kept.push_back(*exchanges_[index]);
+    kept.reserve(std::ranges::count(candidates_, true, &Candidate::is_kept));
+    for (const Candidate& candidate : candidates_) {
+      if (candidate.is_kept) {
+        kept.push_back(*candidate.exchange);
       }
     }
-    VoteRound merged = std::move(rounds.back());
-    merged.reset_servers = reset_servers;
-    merged.exchanges = std::move(kept);
-    return merged;
+    return kept;
   }
 
  private:
-  void select_exchanges(std::size_t server_index, const std::optional<DriftInterval>& drift) {
+  static constexpr std::size_t kNoIndex = std::numeric_limits<std::size_t>::max();
+
+  struct Candidate {
+    const Exchange* exchange;
+    /// Of the same server's previous candidate.
+    std::size_t previous_index;
+    bool is_kept = false;
+  };
+
+  /// Selects among the candidates of one server, whose last one has `last_index`.
+  void select_exchanges(std::size_t last_index, const std::optional<DriftInterval>& drift) {
     points_.low.clear();
     points_.high.clear();
-    const Exchange* last = nullptr;
-    for (std::size_t index = exchanges_.size(); index-- > 0;) {
-      const Exchange& exchange = *exchanges_[index];
-      if (exchange.server_index != server_index) {
-        continue;
-      }
-      last = last != nullptr ? last : &exchange;
-      if (last->counter_send - exchange.counter_send > kLimitReplacementAge) {
+    const Exchange& last = *candidates_[last_index].exchange;
+    for (std::size_t index = last_index; index != kNoIndex;
+         index = candidates_[index].previous_index) {
+      const Exchange& exchange = *candidates_[index].exchange;
+      if (last.counter_send - exchange.counter_send > kLimitReplacementAge) {
         break;
       }
       const TimeInterval limits = get_causal_limits(exchange);
-      const Duration receive = exchange.counter_receive - last->counter_receive;
-      const Duration send = exchange.counter_send - last->counter_receive;
+      const Duration receive = exchange.counter_receive - last.counter_receive;
+      const Duration send = exchange.counter_send - last.counter_receive;
       points_.low.push_back({to_seconds(receive),
-                             to_nanoseconds(limits.low - last->server_transmit - receive), index});
+                             to_nanoseconds(limits.low - last.server_transmit - receive), index});
       points_.high.push_back(
-          {to_seconds(send), to_nanoseconds(send - (limits.high - last->server_transmit)), index});
+          {to_seconds(send), to_nanoseconds(send - (limits.high - last.server_transmit)), index});
     }
     keep_tightest(points_.low, drift ? std::optional(drift->low) : std::nullopt);
     keep_tightest(points_.high, drift ? std::optional(-drift->high) : std::nullopt);
@@ -133,14 +138,65 @@ class RoundMerger {
     std::ranges::reverse(points);
     select_tightest(points, drift_limit);
     for (const LimitPoint& point : points) {
-      is_kept_[point.exchange_index] = true;
+      candidates_[point.exchange_index].is_kept = true;
     }
   }
 
-  std::vector<Exchange*> exchanges_;
-  std::vector<bool> is_kept_;
+  std::vector<Candidate> candidates_;
+  /// By server index, of its last candidate.
+  std::array<std::size_t, kMaxServerCount> last_indexes_;
   Interval<std::vector<LimitPoint>> points_;
 };
+
+/// Returns the last of `rounds` with the resets of them all, and without exchanges.
+VoteRound merge_votes(std::span<const VoteRound> rounds) {
+  const VoteRound& last = rounds.back();
+  VoteRound merged{.counter = last.counter,
+                   .liar_count = last.liar_count,
+                   .needs_full_quorum = last.needs_full_quorum,
+                   .discards_prior = last.discards_prior,
+                   .margins = last.margins};
+  for (const VoteRound& round : rounds) {
+    merged.reset_servers |= round.reset_servers;
+  }
+  return merged;
+}
+
+/// Returns the exchanges of `round` that were sent from `start` on, as a view.
+auto select_sent_since(const VoteRound& round, CounterTime start) {
+  return round.exchanges | std::views::filter([start](const Exchange& exchange) {
+           return exchange.counter_send >= start;
+         });
+}
+
+/// Returns a log without closed rounds for the part of `log` from `min_start` on.
+ExchangeLog start_moved_log(const ExchangeLog& log, CounterTime min_start) {
+  ExchangeLog moved{.start = std::max(log.start, min_start),
+                    .inherited_bounds = log.inherited_bounds,
+                    .open_round = log.open_round,
+                    .earlier_envelope = log.earlier_envelope};
+  std::erase_if(moved.inherited_bounds,
+                [min_start](const InheritedBound& bound) { return bound.start < min_start; });
+  if (moved.start == log.start) {
+    return moved;
+  }
+  // A replay learns the drift from the window's first half, which an outage may have left empty.
+  for (const VoteRound& round : log.rounds) {
+    if (auto exchanges = select_sent_since(round, moved.start);
+        round.counter >= moved.start && moved.inherited_bounds.empty() && !exchanges.empty()) {
+      const CounterTime first_send =
+          std::ranges::min(exchanges, {}, &Exchange::counter_send).counter_send;
+      if (first_send - moved.start > log.rounds.back().counter - first_send) {
+        moved.start = first_send;
+      }
+      break;
+    }
+  }
+  if (moved.earlier_envelope && moved.earlier_envelope->end < moved.start) {
+    moved.earlier_envelope.reset();
+  }
+  return moved;
+}
 
 }  // namespace
 
@@ -231,66 +287,51 @@ void ExchangeLog::select_servers(const StateIndexes& state_indexes, std::size_t 
   });
 }
 
-void ExchangeLog::move_window(CounterTime min_start) {
-  std::erase_if(inherited_bounds,
-                [min_start](const InheritedBound& bound) { return bound.start < min_start; });
-  if (min_start <= start) {
-    return;
-  }
-  start = min_start;
-  if (earlier_envelope && earlier_envelope->end < start) {
-    earlier_envelope.reset();
-  }
-  std::erase_if(rounds, [this](const VoteRound& round) { return round.counter < start; });
-  lookahead_round_count = 0;
-  for (VoteRound& round : rounds) {
-    std::erase_if(round.exchanges,
-                  [this](const Exchange& exchange) { return exchange.counter_send < start; });
-  }
-  // A replay learns the drift from the window's first half, which an outage may have left empty.
-  const auto first =
-      std::ranges::find_if(rounds, [](const VoteRound& round) { return !round.exchanges.empty(); });
-  if (first != rounds.end() && inherited_bounds.empty()) {
-    const CounterTime first_send =
-        std::ranges::min(first->exchanges, {}, &Exchange::counter_send).counter_send;
-    if (first_send - start > rounds.back().counter - first_send) {
-      move_window(first_send);
-    }
-  }
-}
-
-void ExchangeLog::compact_rounds(Duration spacing, Duration max_span,
-                                 const std::optional<DriftInterval>& drift) {
-  if (rounds.empty()) {
-    return;
-  }
-  const CounterTime end = rounds.back().counter;
+CompactedLog ExchangeLog::make_compacted_log(CounterTime min_start, Duration spacing,
+                                             Duration max_span,
+                                             const std::optional<DriftInterval>& drift) const {
+  CompactedLog result{start_moved_log(*this, min_start)};
+  ExchangeLog& log = result.log;
+  const CounterTime min_counter = log.start > start ? log.start : CounterTime::min();
+  std::size_t first_index =
+      std::ranges::lower_bound(rounds, min_counter, {}, &VoteRound::counter) - rounds.begin();
+  log.rounds.reserve(rounds.size());
+  result.links.reserve(drift ? 0 : rounds.size());
   RoundMerger merger;
-  std::size_t kept_count = 0;
-  std::size_t first_index = 0;
-  CounterTime last_kept = start;
-  lookahead_round_count = 0;
-  for (std::size_t index = 0; index < rounds.size(); ++index) {
-    const CounterTime counter = rounds[index].counter;
-    const Duration min_gap = std::min({std::max(spacing, last_kept - start - max_span),
-                                       last_kept - start, end - counter, kMaxIntegrationStep / 4});
+  CounterTime last_kept = log.start;
+  for (std::size_t index = first_index; index < rounds.size(); ++index) {
+    const VoteRound& round = rounds[index];
+    const Duration age = rounds.back().counter - round.counter;
+    const Duration min_gap = std::min({std::max(spacing, last_kept - log.start - max_span),
+                                       last_kept - log.start, age, kMaxIntegrationStep / 4});
     // After a reset of more servers than may lie, only this vote carries their limits forward.
     const bool precedes_reset = index + 1 < rounds.size() &&
-                                rounds[index + 1].reset_servers.count() > rounds[index].liar_count;
-    if (counter - last_kept < min_gap && !precedes_reset && !rounds[index].discards_prior) {
+                                rounds[index + 1].reset_servers.any() &&
+                                rounds[index + 1].reset_servers.count() > round.liar_count;
+    if (round.counter - last_kept < min_gap && !precedes_reset && !round.discards_prior) {
       continue;
     }
-    VoteRound merged =
-        index == first_index && !drift
-            ? std::move(rounds[index])
-            : merger.merge_rounds(std::span(rounds).subspan(first_index, index + 1 - first_index),
-                                  drift);
-    rounds[kept_count++] = std::move(merged);
+    const std::span group = std::span(rounds).subspan(first_index, index + 1 - first_index);
+    std::vector<Exchange>& exchanges = log.rounds.emplace_back(merge_votes(group)).exchanges;
+    if (group.size() > 1 || drift) {
+      exchanges = merger.merge_exchanges(group, min_counter, drift);
+    } else if (auto kept = select_sent_since(round, min_counter);
+               std::ranges::distance(kept) < std::ssize(round.exchanges)) {
+      exchanges.assign(kept.begin(), kept.end());
+    } else {
+      result.links.push_back({index, log.rounds.size() - 1});
+    }
     first_index = index + 1;
-    last_kept = counter;
-    lookahead_round_count += counter - start <= end - counter ? 1 : 0;
+    last_kept = round.counter;
+    log.lookahead_round_count += round.counter - log.start <= age ? 1 : 0;
   }
-  rounds.resize(kept_count);
+  return result;
+}
+
+void CompactedLog::swap_linked_exchanges(ExchangeLog& source) {
+  for (const auto [source_index, index] : links) {
+    log.rounds[index].exchanges.swap(source.rounds[source_index].exchanges);
+  }
 }
 
 }  // namespace curlew

@@ -51,6 +51,8 @@ struct VoteRound {
   std::vector<Interval<Duration>> margins;
 };
 
+struct CompactedLog;
+
 /// Everything on which the bound rests, apart from the settings. Removing an exchange or a round
 /// only removes evidence, so the bound of any such part holds too.
 struct ExchangeLog {
@@ -86,15 +88,15 @@ struct ExchangeLog {
   /// Renumbers the servers, and removes the exchanges of those that `state_indexes` lacks.
   void select_servers(const StateIndexes& state_indexes, std::size_t server_count);
 
-  /// Removes whatever precedes `min_start`, and a first half without exchanges.
-  void move_window(CounterTime min_start);
-
-  /// Merges rounds until they are `spacing` apart. The spacing is smaller near the first and the
-  /// last round, and grows from `max_span` after `start` on. A merged round keeps each exchange
-  /// that gives its server's tightest limit under some drift, so no server affects the choice for
-  /// another. With `drift`, it keeps only the tightest ones under those limits.
-  void compact_rounds(Duration spacing, Duration max_span,
-                      const std::optional<DriftInterval>& drift);
+  /// Returns the log without whatever precedes `min_start`, and then without a first half that has
+  /// no exchanges. Rounds are merged until they are `spacing` apart. The spacing is smaller near
+  /// the first and the last round, and grows from `max_span` after the start on. A merged round
+  /// keeps each exchange that gives its server's tightest limit under some drift, so no server
+  /// affects the choice for another. With `drift`, it keeps only the tightest ones under those
+  /// limits, and has no links.
+  [[nodiscard]] CompactedLog make_compacted_log(CounterTime min_start, Duration spacing,
+                                                Duration max_span,
+                                                const std::optional<DriftInterval>& drift) const;
 
   CounterTime start;
   /// Oldest first, and all at the counter value `start`. Only the first one is in use.
@@ -107,6 +109,22 @@ struct ExchangeLog {
   std::size_t lookahead_round_count = 0;
   /// Applies to the whole window, until that starts after its end.
   std::optional<EarlierEnvelope> earlier_envelope;
+};
+
+/// Most rounds keep all of their exchanges when the window moves, so those are not copied.
+struct CompactedLog {
+  /// A round of `log` that lacks its exchanges, and the round of the source that has them.
+  struct Link {
+    std::size_t source_index;
+    std::size_t index;
+  };
+
+  /// The first call completes `log` from `source`, of which it was made. A second one restores
+  /// `source`.
+  void swap_linked_exchanges(ExchangeLog& source);
+
+  ExchangeLog log;
+  std::vector<Link> links;
 };
 
 /// Whether a declaration narrows the limits of `exchange`.
