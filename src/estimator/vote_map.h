@@ -29,6 +29,7 @@ class VoteMap {
   [[nodiscard]] std::size_t get_server_count() const { return server_count_; }
   [[nodiscard]] std::size_t get_vote_count() const { return vote_count_; }
   [[nodiscard]] std::size_t get_liar_count() const { return liar_count_; }
+  [[nodiscard]] bool has_shared_vote() const { return has_shared_vote_; }
   [[nodiscard]] std::size_t get_vote_index(std::size_t server_index) const {
     return vote_indexes_[server_index];
   }

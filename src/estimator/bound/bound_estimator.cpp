@@ -53,12 +53,16 @@ void BoundEstimator::log_exchange(const Exchange& exchange, CounterTime now) {
   first_exchange_counter_ = first_exchange_counter_.value_or(exchange.counter_receive);
   const bool was_excluded =
       bound.get_verdict(index) == SourceVerdict::kFalseticker && bound.excludes_source(index, now);
-  const SourceMonitor::Finding finding = monitor.check_exchange(exchange, bound);
+  const ExchangeIncrements increments(exchange, bound.get_integrator());
+  const SourceLimits limits =
+      SourceLimits::from_exchange(exchange, bound.get_integrator(), increments);
+  const SourceMonitor::Finding finding =
+      monitor.check_exchange(exchange, increments, limits, bound);
   if (finding != SourceMonitor::Finding::kConsistent) [[unlikely]] {
     window_->reset_server(index);
   }
   if (finding != SourceMonitor::Finding::kContradictsItself) [[likely]] {
-    window_->add_exchange(exchange);
+    window_->add_exchange(exchange, limits);
   }
   if (was_excluded && finding != SourceMonitor::Finding::kContradictsItself &&
       !bound.excludes_source(index, now)) [[unlikely]] {
@@ -105,6 +109,11 @@ VoteRound BoundEstimator::prepare_round(CounterTime now) {
   const Duration timeout = needs_full_quorum_ ? kLiarWindow : kFirstRoundTimeout;
   round.needs_full_quorum =
       !get_snapshot() && now - first_exchange_counter_.value_or(now) < timeout;
+  if (std::ranges::none_of(monitors_, [now](const SourceMonitor& monitor) {
+        return monitor.get_shifts().has_margin(now) || monitor.has_recent_shift(now);
+      })) [[likely]] {
+    return round;
+  }
   for (std::size_t index = 0; index < monitors_.size(); ++index) {
     if (const Interval<Duration> margin = find_margin(index, now); margin != Interval<Duration>{})
         [[unlikely]] {

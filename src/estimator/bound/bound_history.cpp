@@ -2,7 +2,7 @@
 
 #include <algorithm>
 #include <limits>
-#include <ranges>
+#include <utility>
 
 namespace curlew {
 namespace {
@@ -24,9 +24,12 @@ void BoundHistory::add_bound(const TimeInterval& bound, const DriftIntegrator& i
     if (!hull.empty() && hull.back().counter == point.counter) {
       return;
     }
-    while (hull.size() >= 2 && get_slope(hull[hull.size() - 2], point, sign, integrator) <=
-                                   get_slope(hull.back(), point, sign, integrator)) {
-      hull.pop_back();
+    for (double slope = hull.empty() ? 0 : get_slope(hull.back(), point, sign, integrator);
+         hull.size() >= 2; hull.pop_back()) {
+      const double earlier_slope = get_slope(hull[hull.size() - 2], point, sign, integrator);
+      if (earlier_slope > std::exchange(slope, earlier_slope)) {
+        break;
+      }
     }
     hull.push_back(point);
   };
@@ -35,8 +38,9 @@ void BoundHistory::add_bound(const TimeInterval& bound, const DriftIntegrator& i
 }
 
 DriftInterval BoundHistory::measure_drift(const TimeInterval& bound,
-                                          const DriftIntegrator& integrator) const {
-  const auto find_min_slope = [&](const std::vector<Point>& hull, const Point& end, int sign) {
+                                          const DriftIntegrator& integrator) {
+  const auto find_min_slope = [&](const std::vector<Point>& hull, std::size_t& tangent_index,
+                                  const Point& end, int sign) {
     const auto get_slope_from = [&](std::size_t index) {
       return get_slope(hull[index], end, sign, integrator);
     };
@@ -45,15 +49,28 @@ DriftInterval BoundHistory::measure_drift(const TimeInterval& bound,
       return std::numeric_limits<double>::infinity();
     }
     // The slopes from a convex hull fall up to the tangent point, and then rise.
-    const auto indexes = std::views::iota(std::size_t{0}, count - 1);
-    const auto tangent = std::ranges::partition_point(indexes, [&](std::size_t index) {
-      return get_slope_from(index + 1) < get_slope_from(index);
-    });
-    return get_slope_from(static_cast<std::size_t>(tangent - indexes.begin()));
+    tangent_index = std::min(tangent_index, count - 1);
+    double min_slope = get_slope_from(tangent_index);
+    const auto try_index = [&](std::size_t index) {
+      const double slope = get_slope_from(index);
+      const bool is_lower = slope < min_slope;
+      if (is_lower) {
+        min_slope = slope;
+        tangent_index = index;
+      }
+      return is_lower;
+    };
+    const std::size_t first_index = tangent_index;
+    while (tangent_index + 1 < count && try_index(tangent_index + 1)) {
+    }
+    while (0 < tangent_index && tangent_index <= first_index && try_index(tangent_index - 1)) {
+    }
+    return min_slope;
   };
   const CounterTime now = integrator.get_counter();
-  return integrator.get_drift().intersect_with({-find_min_slope(hulls_.high, {now, bound.low}, -1),
-                                                find_min_slope(hulls_.low, {now, bound.high}, 1)});
+  return integrator.get_drift().intersect_with(
+      {-find_min_slope(hulls_.high, tangent_indexes_.high, {now, bound.low}, -1),
+       find_min_slope(hulls_.low, tangent_indexes_.low, {now, bound.high}, 1)});
 }
 
 }  // namespace curlew

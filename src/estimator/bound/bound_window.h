@@ -34,6 +34,12 @@ class BoundWindow {
     bound_.add_exchange(log_.open_round.exchanges.emplace_back(exchange));
   }
 
+  /// The same, for a caller that has the `limits` of `exchange` under the bound's integrator.
+  void add_exchange(const Exchange& exchange, const SourceLimits& limits) {
+    log_.open_round.exchanges.push_back(exchange);
+    bound_.add_limits(exchange.server_index, limits);
+  }
+
   /// Votes with the fields of `round` from `counter` on. This function and the next return false
   /// after a contradiction, and the object must then be replaced.
   [[nodiscard]] bool close_round(VoteRound round);

@@ -43,7 +43,8 @@ std::optional<CausalBound> CausalBound::replay_log(const ExchangeLog& log,
   // bounds would be milliseconds wide, and useless for the later limits of the drift.
   CausalBound lookahead = bound;
   for (const VoteRound& round : std::span(log.rounds).first(log.lookahead_round_count)) {
-    if (!lookahead.add_rounds({&round, 1}) ||
+    lookahead.add_inputs(round);
+    if (!lookahead.count_votes(round, false) ||
         !bound.integrator_.narrow_drift(lookahead.integrator_.get_drift().widen_by(
             bound.integrator_.get_max_drift_change(to_seconds(round.counter - log.start))))) {
       return std::nullopt;
@@ -57,17 +58,18 @@ std::optional<CausalBound> CausalBound::replay_log(const ExchangeLog& log,
 }
 
 void CausalBound::add_exchange(const Exchange& exchange) {
-  if (declaration_mode_ != DeclarationMode::kApplied && exchange.advertised_error &&
-      exchange.advertised_error->rests_on_declaration) {
-    return;
+  const auto add_own_limits = [this](const Exchange& used) {
+    add_limits(used.server_index,
+               SourceLimits::from_exchange(used, integrator_, {used, integrator_}));
+  };
+  if (declaration_mode_ == DeclarationMode::kApplied) {
+    add_own_limits(exchange);
+  } else if (!exchange.advertised_error || !exchange.advertised_error->rests_on_declaration) {
+    add_own_limits(remove_declarations(exchange));
   }
-  sources_[exchange.server_index].add_limits(
-      declaration_mode_ == DeclarationMode::kApplied
-          ? SourceLimits::from_exchange(exchange, integrator_)
-          : SourceLimits::from_exchange(remove_declarations(exchange), integrator_));
 }
 
-void CausalBound::add_inputs(const VoteRound& round) {
+[[gnu::flatten]] void CausalBound::add_inputs(const VoteRound& round) {
   for (std::size_t index = 0; round.reset_servers.any() && index < sources_.size(); ++index) {
     if (round.reset_servers[index]) {
       reset_server(index);
@@ -79,15 +81,25 @@ void CausalBound::add_inputs(const VoteRound& round) {
 }
 
 bool CausalBound::add_rounds(std::span<const VoteRound> rounds) {
-  return std::ranges::all_of(rounds, [this](const VoteRound& round) {
+  return std::ranges::all_of(rounds, [&](const VoteRound& round) {
     add_inputs(round);
-    return close_round(round);
+    return count_votes(round, &round == &rounds.back());
   });
 }
 
 IntervalVote<UnixTime> CausalBound::collect_votes(
     std::size_t liar_count, CounterTime counter, const Interval<Duration>& integral,
     std::span<const Interval<Duration>> margins) const {
+  IntervalVote<UnixTime> vote(liar_count);
+  if (!votes_.has_shared_vote() && margins.empty()) [[likely]] {
+    for (const SourceLimits& source : sources_) {
+      if (const auto interval = source.get_interval(counter, integral);
+          interval && !interval->is_empty()) {
+        vote.add_interval(*interval);
+      }
+    }
+    return vote;
+  }
   std::array<TimeInterval, kMaxServerCount> groups;
   std::fill_n(groups.begin(), votes_.get_vote_count(), kUnboundedTime);
   for (std::size_t index = 0; index < sources_.size(); ++index) {
@@ -97,7 +109,6 @@ IntervalVote<UnixTime> CausalBound::collect_votes(
                                                    : widen_by_offsets(*interval, margins[index]));
     }
   }
-  IntervalVote<UnixTime> vote(liar_count);
   for (const TimeInterval& group : std::span(groups).first(votes_.get_vote_count())) {
     if (group != kUnboundedTime && !group.is_empty()) {
       vote.add_interval(group);
@@ -106,7 +117,7 @@ IntervalVote<UnixTime> CausalBound::collect_votes(
   return vote;
 }
 
-bool CausalBound::close_round(const VoteRound& round) {
+bool CausalBound::count_votes(const VoteRound& round, bool sets_verdicts) {
   const CounterTime now = round.counter;
   if (round.discards_prior) [[unlikely]] {
     time_.reset();
@@ -121,7 +132,9 @@ bool CausalBound::close_round(const VoteRound& round) {
   if (!hull) {
     return false;
   }
-  update_verdicts(*hull);
+  if (sets_verdicts) {
+    update_verdicts(*hull);
+  }
   if (!time_) [[unlikely]] {
     // The smaller quorum is sound in the fault model. The larger one also keeps one liar too many
     // from being followed because the liars answered first.

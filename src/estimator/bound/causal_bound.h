@@ -30,10 +30,14 @@ class CausalBound {
 
   void reset_server(std::size_t server_index) { sources_[server_index] = {}; }
   void add_exchange(const Exchange& exchange);
+  /// `limits` are those of one exchange, under get_integrator().
+  void add_limits(std::size_t server_index, const SourceLimits& limits) {
+    sources_[server_index].add_limits(limits);
+  }
 
-  /// Votes, after the round's resets and exchanges have been passed to the two functions above.
+  /// Votes, after the round's resets and exchanges have been passed to the functions above.
   /// Returns false if no time or no drift survives.
-  [[nodiscard]] bool close_round(const VoteRound& round);
+  [[nodiscard]] bool close_round(const VoteRound& round) { return count_votes(round, true); }
 
   /// Does all of the above for each of `rounds`.
   [[nodiscard]] bool add_rounds(std::span<const VoteRound> rounds);
@@ -79,6 +83,8 @@ class CausalBound {
 
  private:
   void add_inputs(const VoteRound& round);
+  /// No vote reads the verdicts, so only the last one of a series needs `sets_verdicts`.
+  [[nodiscard]] bool count_votes(const VoteRound& round, bool sets_verdicts);
   /// A group whose servers have no time in common has lied, and is silent.
   [[nodiscard]] IntervalVote<UnixTime> collect_votes(
       std::size_t liar_count, CounterTime counter, const Interval<Duration>& integral,

@@ -52,7 +52,7 @@ class DriftIntegrator {
   [[nodiscard]] const Interval<Duration>& get_integral() const { return integral_; }
 
   /// Returns the change of the integrals from get_counter() to `counter`, rounded outward.
-  [[nodiscard]] Interval<Duration> get_increment(CounterTime counter) const {
+  [[nodiscard, gnu::always_inline]] Interval<Duration> get_increment(CounterTime counter) const {
     const Duration elapsed = counter - counter_;
     const double seconds = to_seconds(elapsed);
     const DriftInterval mean = drift_.widen_by(get_max_drift_change(std::abs(seconds) / 2));
@@ -63,8 +63,12 @@ class DriftIntegrator {
 
   /// Returns limits on the true time from `start` to `end`, which is not earlier.
   [[nodiscard]] Interval<Duration> get_elapsed(CounterTime start, CounterTime end) const {
-    const Interval<Duration> before = get_increment(start);
-    const Interval<Duration> after = get_increment(end);
+    return get_elapsed(get_increment(start), get_increment(end));
+  }
+
+  /// The same, from the results of get_increment() for both counter values.
+  [[nodiscard]] static Interval<Duration> get_elapsed(const Interval<Duration>& before,
+                                                      const Interval<Duration>& after) {
     return Interval<Duration>{after.low - before.low, after.high - before.high}.widen_by(
         Duration{1});
   }
@@ -73,7 +77,7 @@ class DriftIntegrator {
   [[nodiscard]] const DriftInterval& get_drift() const { return drift_; }
 
   [[nodiscard]] double get_max_drift_change(double seconds) const {
-    return std::min(change_limit_ * seconds, 2 * max_baseline_deviation_);
+    return select_min(change_limit_ * seconds, max_drift_change_);
   }
 
  private:
@@ -85,6 +89,7 @@ class DriftIntegrator {
   DriftInterval baseline_;
   double change_limit_;
   double max_baseline_deviation_;
+  double max_drift_change_ = 2 * max_baseline_deviation_;
 };
 
 }  // namespace curlew

@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <optional>
 #include <span>
+#include <utility>
 
 #include "common/min_max.h"
 #include "estimator/bound/interval.h"
@@ -29,9 +30,10 @@ class IntervalVote {
       return prior;
     }
     // Intervals with a common point exclude no other point from both sides.
-    if (const Interval<Value> limits = find_ranked_ends().intersect_with(prior);
+    const auto [common, ranked] = find_ranked_ends();
+    if (const Interval<Value> limits = ranked.intersect_with(prior);
         !limits.is_empty() &&
-        (has_common_point() || (is_survivor(limits.low) && is_survivor(limits.high)))) {
+        (!common.is_empty() || (is_survivor(limits.low) && is_survivor(limits.high)))) {
       return limits;
     }
     // Each end of the hull is an end of some interval.
@@ -63,32 +65,41 @@ class IntervalVote {
     return {intervals_.data(), interval_count_};
   }
 
-  /// Returns the tightest ends after those of the tolerated liars. No point outside them survives,
-  /// and they are the hull unless one of them is excluded from both sides.
-  [[nodiscard]] Interval<Value> find_ranked_ends() const {
-    // Each pass of this selection sort takes the tightest ends, and leaves the others to the next.
-    std::array<Interval<Value>, kMaxServerCount> looser;
-    std::span<const Interval<Value>> remaining = get_intervals();
-    Interval<Value> tightest;
-    for (std::size_t rank = 0; rank <= tolerated_liar_count_; ++rank) {
-      tightest = remaining.front();
-      for (std::size_t index = 1; index < remaining.size(); ++index) {
-        const Interval<Value>& other = remaining[index];
-        looser[index - 1] = {select_min(tightest.low, other.low),
-                             select_max(tightest.high, other.high)};
-        tightest = tightest.intersect_with(other);
-      }
-      remaining = std::span(looser).first(remaining.size() - 1);
+  /// Returns the tightest ends, and the tightest after those of the tolerated liars. No point
+  /// outside the latter survives, and they are the hull unless one of them is excluded from both
+  /// sides.
+  [[nodiscard]] std::pair<Interval<Value>, Interval<Value>> find_ranked_ends() const {
+    // With the usual counts as constants, the ranks stay in registers.
+    switch (tolerated_liar_count_) {
+      case 1:
+        return rank_ends<2>(1);
+      case 2:
+        return rank_ends<3>(2);
+      default:
+        return rank_ends<kMaxServerCount>(tolerated_liar_count_);
     }
-    return tightest;
   }
 
-  [[nodiscard]] bool has_common_point() const {
-    Interval<Value> common = intervals_[0];
-    for (const Interval<Value>& interval : get_intervals()) {
-      common = common.intersect_with(interval);
+  /// Inserts each end into a sorted list of the tightest `liar_count` + 1, without branches.
+  template <std::size_t kCapacity>
+  [[nodiscard, gnu::always_inline]] std::pair<Interval<Value>, Interval<Value>> rank_ends(
+      std::size_t liar_count) const {
+    std::array<Interval<Value>, kCapacity> ranks;
+    const auto insert_ends = [&ranks](Interval<Value> ends, std::size_t rank_count) {
+      for (std::size_t rank = 0; rank < rank_count; ++rank) {
+        const Interval<Value> stored = ranks[rank];
+        ranks[rank] = stored.intersect_with(ends);
+        ends = stored.extend_to(ends);
+      }
+      return ends;
+    };
+    for (std::size_t index = 0; index <= liar_count; ++index) {
+      ranks[index] = insert_ends(intervals_[index], index);
     }
-    return !common.is_empty();
+    for (const Interval<Value>& interval : get_intervals().subspan(liar_count + 1)) {
+      insert_ends(interval, liar_count + 1);
+    }
+    return {ranks[0], ranks[liar_count]};
   }
 
   [[nodiscard]] std::size_t count_supporters(Value point) const {

@@ -33,6 +33,7 @@ ShiftTracker::ShiftTracker(const SavedShifts& saved) : restored_(saved), expiry_
   if (saved.steady_round_trip) {
     round_trips_.fill(*saved.steady_round_trip);
     added_count_ = kRoundTripCount;
+    min_round_trip_ = *saved.steady_round_trip;
   }
 }
 
@@ -40,11 +41,15 @@ SavedShifts ShiftTracker::save_shifts(CounterTime counter) const {
   const bool is_steady = find_jitter().value_or(kMinShift) < kMinShift;
   return {std::max(get_offsets(counter).get_width(),
                    counter < restored_.expiry ? restored_.margin : Duration{}),
-          expiry_, is_steady ? std::optional(get_min_round_trip()) : std::nullopt};
+          expiry_, is_steady ? std::optional(min_round_trip_) : std::nullopt};
 }
 
-Duration ShiftTracker::get_min_round_trip() const {
-  return std::ranges::min(std::span(round_trips_).first(std::min(added_count_, kRoundTripCount)));
+void ShiftTracker::add_round_trip(Duration round_trip) {
+  const Duration replaced =
+      std::exchange(round_trips_[added_count_++ % kRoundTripCount], round_trip);
+  min_round_trip_ = replaced == min_round_trip_ && added_count_ > kRoundTripCount
+                        ? std::ranges::min(round_trips_)
+                        : select_min(min_round_trip_, round_trip);
 }
 
 // Quantiles, because a few long waits say nothing about the minimum.
@@ -82,33 +87,34 @@ Duration ShiftTracker::measure_shift(Duration width, Duration expected_width, Du
   return excess + std::min(3 * std::min(excess, kLiarWindow), max_hidden_shift);
 }
 
-void ShiftTracker::advance_limits(CounterTime counter, const TimeInterval& measured,
-                                  const DriftIntegrator& integrator) {
+void ShiftTracker::advance_limits(CounterTime counter, const Interval<Duration>& increment,
+                                  const TimeInterval& measured, const DriftIntegrator& integrator) {
   const CounterTime last = std::exchange(counter_, std::max(counter, counter_));
   if (!limits_ || counter_ - last > kLiarWindow) [[unlikely]] {
     limits_ = measured;
     ends_ = {};
     return;
   }
-  const Interval<Duration> elapsed = integrator.get_elapsed(last, counter_);
+  const Interval<Duration> elapsed =
+      counter_ == counter ? DriftIntegrator::get_elapsed(integrator.get_increment(last), increment)
+                          : integrator.get_elapsed(last, counter_);
   limits_ = limits_->advance_by(elapsed);
   ends_.low.growth += elapsed.get_width();
   ends_.high.growth += elapsed.get_width();
 }
 
-bool ShiftTracker::add_exchange(const Exchange& exchange, const CausalBound& bound) {
-  const DriftIntegrator& integrator = bound.get_integrator();
+bool ShiftTracker::add_exchange(const Exchange& exchange, const ExchangeIncrements& increments,
+                                const CausalBound& bound) {
   const Duration error = get_max_honest_error(exchange);
   const TimeInterval measured{
       exchange.server_transmit - error,
       exchange.server_receive + error +
-          integrator.get_elapsed(exchange.counter_send, exchange.counter_receive).high};
-  round_trips_[added_count_++ % kRoundTripCount] =
-      std::clamp<Duration>(measured.get_width() - 2 * error, {}, kLiarWindow);
-  advance_limits(exchange.counter_receive, measured, integrator);
+          DriftIntegrator::get_elapsed(increments.send, increments.receive).high};
+  add_round_trip(std::clamp<Duration>(measured.get_width() - 2 * error, {}, kLiarWindow));
+  advance_limits(exchange.counter_receive, increments.receive, measured, bound.get_integrator());
   const TimeInterval previous = std::exchange(*limits_, limits_->intersect_with(measured));
   const Duration width = limits_->get_width();
-  const Duration path_width = get_min_round_trip() + 2 * error;
+  const Duration path_width = min_round_trip_ + 2 * error;
   const bool is_low_set = measured.low >= previous.low;
   const bool is_high_set = measured.high <= previous.high;
   Duration shift{};

@@ -33,7 +33,8 @@ class ShiftTracker {
   [[nodiscard]] SavedShifts save_shifts(CounterTime counter) const;
 
   /// Returns whether `exchange`, which `bound` does not have yet, shows a shift.
-  bool add_exchange(const Exchange& exchange, const CausalBound& bound);
+  bool add_exchange(const Exchange& exchange, const ExchangeIncrements& increments,
+                    const CausalBound& bound);
 
   /// Call when the vote has dropped the server's earlier limits.
   void handle_reset() { ends_.low.retraction = ends_.high.retraction = {}; }
@@ -74,14 +75,15 @@ class ShiftTracker {
   /// Returns by how much the round trips scatter above their minimum, which a queue may therefore
   /// inflate, or std::nullopt if there are too few.
   [[nodiscard]] std::optional<Duration> find_jitter() const;
-  [[nodiscard]] Duration get_min_round_trip() const;
+  void add_round_trip(Duration round_trip);
   /// Returns by how much an interval of `width` must widen to restore the invariant. An
   /// honest server keeps `min_width`, and the opposite limit has moved outward by `aging`.
   [[nodiscard]] Duration measure_shift(Duration width, Duration expected_width, Duration min_width,
                                        Duration aging) const;
   /// Starts again from `measured` if the limits are unset or older than kLiarWindow.
-  void advance_limits(CounterTime counter, const TimeInterval& measured,
-                      const DriftIntegrator& integrator);
+  /// `increment` is that of `integrator` up to `counter`.
+  void advance_limits(CounterTime counter, const Interval<Duration>& increment,
+                      const TimeInterval& measured, const DriftIntegrator& integrator);
   /// The exchange with the limits `measured` has moved the server by `shift` from `previous`.
   void apply_shift(Duration shift, const TimeInterval& previous, const TimeInterval& measured,
                    Duration path_width, const CausalBound& bound);
@@ -94,6 +96,8 @@ class ShiftTracker {
   /// A ring buffer.
   std::array<Duration, kRoundTripCount> round_trips_{};
   std::size_t added_count_ = 0;
+  /// The lowest of the added elements of `round_trips_`.
+  Duration min_round_trip_ = Duration::max();
   /// Each takes offsets for one kLiarWindow, so that errors in the sizes of shifts do not add up.
   OffsetRange current_range_;
   OffsetRange previous_range_;

@@ -16,6 +16,16 @@ namespace curlew {
       .widen_by(get_max_honest_error(exchange));
 }
 
+/// A DriftIntegrator's increments up to the two counter values of an exchange.
+struct ExchangeIncrements {
+  ExchangeIncrements(const Exchange& exchange, const DriftIntegrator& integrator)
+      : send(integrator.get_increment(exchange.counter_send)),
+        receive(integrator.get_increment(exchange.counter_receive)) {}
+
+  Interval<Duration> send;
+  Interval<Duration> receive;
+};
+
 /// The tightest limits on true time from one server's recent exchanges. They are normalized by one
 /// DriftIntegrator.
 struct SourceLimits {
@@ -34,13 +44,14 @@ struct SourceLimits {
 
   /// Returns the limits of `exchange` alone.
   [[nodiscard]] static SourceLimits from_exchange(const Exchange& exchange,
-                                                  const DriftIntegrator& integrator) {
-    const Interval<Duration> integral = integrator.get_integral(exchange.counter_receive);
+                                                  const DriftIntegrator& integrator,
+                                                  const ExchangeIncrements& increments) {
+    const Interval<Duration> integral = integrator.get_integral().advance_by(increments.receive);
     const TimeInterval limits = get_causal_limits(exchange);
     const Origin origin{get_max_honest_error(exchange), integral.get_width(),
                         exchange.counter_send + kLiarWindow};
     return {{limits.low - integral.low,
-             limits.high - integrator.get_integral(exchange.counter_send).high},
+             limits.high - (integrator.get_integral().high + increments.send.high)},
             origin,
             origin};
   }

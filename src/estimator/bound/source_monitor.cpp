@@ -23,17 +23,19 @@ void SourceMonitor::set_mark(CounterTime expiry) {
 }
 
 SourceMonitor::Finding SourceMonitor::check_exchange(const Exchange& exchange,
+                                                     const ExchangeIncrements& increments,
+                                                     const SourceLimits& limits,
                                                      const CausalBound& bound) {
   update_poll_interval(exchange);
   const DriftIntegrator& integrator = bound.get_integrator();
-  const SourceLimits limits = SourceLimits::from_exchange(exchange, integrator);
   const CounterTime counter = exchange.counter_receive;
-  const Interval<Duration> received_integral = integrator.get_integral(counter);
+  const Interval<Duration> received_integral =
+      integrator.get_integral().advance_by(increments.receive);
   if (limits.normalized.advance_by(received_integral).is_empty()) [[unlikely]] {
     set_mark(limits.low.expiry);
     return Finding::kContradictsItself;
   }
-  if (shifts_.add_exchange(exchange, bound)) [[unlikely]] {
+  if (shifts_.add_exchange(exchange, increments, bound)) [[unlikely]] {
     recent_shift_expiry_ = counter + kRecentShiftAge;
     steady_since_ = counter;
   }

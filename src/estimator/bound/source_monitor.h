@@ -33,8 +33,11 @@ class SourceMonitor {
     return {mark_expiry_, shifts_.save_shifts(counter), poll_interval_};
   }
 
-  /// `bound` does not have `exchange` yet. A contradiction marks the server.
-  [[nodiscard]] Finding check_exchange(const Exchange& exchange, const CausalBound& bound);
+  /// `bound` does not have `exchange` yet, and its integrator gave `increments` and `limits`. A
+  /// contradiction marks the server.
+  [[nodiscard]] Finding check_exchange(const Exchange& exchange,
+                                       const ExchangeIncrements& increments,
+                                       const SourceLimits& limits, const CausalBound& bound);
 
   /// Call when the server's last exchanges have turned out to be false.
   void forget_last_exchanges() { shifts_.discard_limits(); }
