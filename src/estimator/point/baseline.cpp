@@ -51,10 +51,18 @@ UncertainValue fit_path_slope(const ExchangeStore& store, const QuorumPeriod& pe
   const double min_round_trip_us = store.find_min_round_trip_us();
   for (std::size_t index = 0; index < blocks.size(); ++index) {
     const Block& older = blocks[index];
+    const auto get_error_us = [&](float newer_round_trip_us) {
+      return kPairErrorUs + server_error_us + (older.round_trip_us + newer_round_trip_us) / 2 -
+             min_round_trip_us;
+    };
+    // Most blocks are too recent to be the older one of the best pair.
+    if (get_error_us(static_cast<float>(min_round_trip_us)) >=
+        best.error * (blocks.back().time_s - older.time_s)) {
+      continue;
+    }
     for (const Block& newer : blocks.subspan(index + 1)) {
       const double span_s = newer.time_s - older.time_s;
-      const double error_us = kPairErrorUs + server_error_us +
-                              (older.round_trip_us + newer.round_trip_us) / 2 - min_round_trip_us;
+      const double error_us = get_error_us(newer.round_trip_us);
       if (span_s > 0 && error_us < best.error * span_s) {
         best = {(get_offset_us(newer) - get_offset_us(older)) / span_s, error_us / span_s};
       }

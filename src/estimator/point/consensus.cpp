@@ -30,14 +30,15 @@ void Consensus::add_option(UncertainValue value, double weight, bool is_last_of_
   }
 }
 
-double Consensus::compute_likelihood(double candidate) const {
-  double likelihood = 1;
-  double density = outlier_density_;
+Lanes Consensus::compute_likelihoods(Lanes candidates) const {
+  const Lanes outlier_density{outlier_density_, outlier_density_};
+  Lanes likelihood{1, 1};
+  Lanes density = outlier_density;
   for (const Option& option : std::span(options_).first(option_count_)) {
-    density += option.get_density(option.get_closeness(candidate));
+    density += option.get_density(option.get_closeness(candidates));
     if (option.is_last_of_voter) {
       likelihood *= density;
-      density = outlier_density_;
+      density = outlier_density;
     }
   }
   return likelihood;
@@ -70,10 +71,14 @@ UncertainValue Consensus::find_value(double min_value, double max_value) const {
     return {};
   }
   // Pairs of a likelihood and its candidate.
-  std::array<std::pair<double, double>, std::tuple_size_v<decltype(options_)>> candidates;
-  for (std::size_t index = 0; index < option_count_; ++index) {
-    const double candidate = std::clamp(options_[index].value, min_value, max_value);
-    candidates[index] = {compute_likelihood(candidate), candidate};
+  std::array<std::pair<double, double>, std::tuple_size_v<decltype(options_)> + 1> candidates;
+  for (std::size_t index = 0; index < option_count_; index += 2) {
+    const Lanes values{
+        std::clamp(options_[index].value, min_value, max_value),
+        std::clamp(options_[std::min(index + 1, option_count_ - 1)].value, min_value, max_value)};
+    const Lanes likelihoods = compute_likelihoods(values);
+    candidates[index] = {likelihoods[0], values[0]};
+    candidates[index + 1] = {likelihoods[1], values[1]};
   }
   const auto [best_likelihood, best] = std::ranges::max(std::span(candidates).first(option_count_));
   const UncertainValue mean = average_near(best);

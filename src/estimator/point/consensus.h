@@ -42,17 +42,17 @@ class Consensus {
     double peak_density;
     bool is_last_of_voter;
 
-    [[nodiscard]] double get_closeness(double candidate) const {
+    [[nodiscard]] auto get_closeness(auto candidate) const {
       return 5 / (5 + square((candidate - value) * inverse_error));
     }
     /// Student's t with 5 degrees of freedom, up to a constant factor.
-    [[nodiscard]] double get_density(double closeness) const {
+    [[nodiscard]] auto get_density(auto closeness) const {
       return peak_density * closeness * square(closeness);
     }
   };
 
   void add_option(UncertainValue value, double weight, bool is_last_of_voter);
-  [[nodiscard]] double compute_likelihood(double candidate) const;
+  [[nodiscard]] Lanes compute_likelihoods(Lanes candidates) const;
   [[nodiscard]] UncertainValue average_near(double candidate) const;
 
   double outlier_density_;

@@ -69,7 +69,6 @@ RoundTripFloor find_floor(std::span<const Block> blocks, const Parameters& param
 /// it is lower by more than its additional drift.
 WindowDelays extend_window(std::span<const Block> blocks, double min_round_trip_us) {
   // A vector with one lane for each direction makes the unpredictable choices without branches.
-  using Lanes [[gnu::vector_size(2 * sizeof(double))]] = double;
   const auto to_lanes = [](const auto& values) {
     return Lanes{values[kForward], values[kReverse]};
   };

@@ -40,9 +40,9 @@ Corrections select_corrections_us(std::span<const PathExcesses> paths, double ph
 }
 
 /// Multiplies `weights` by the likelihood of `path`, with `server_error_us` added to its noise.
-void multiply_likelihood(const PathExcesses& path, double server_error_us,
-                         const Corrections& corrections_us, const Parameters& parameters,
-                         Weights& weights) {
+[[gnu::target_clones("avx2", "default")]] void multiply_likelihood(
+    const PathExcesses& path, double server_error_us, const Corrections& corrections_us,
+    const Parameters& parameters, Weights& weights) {
   const auto [forward_us, reverse_us] = path.excesses_us;
   // A shorter round trip is a fall of either delay, so it must not pull the clock between them.
   constexpr double kFallNoiseRatio = 4;
@@ -54,13 +54,15 @@ void multiply_likelihood(const PathExcesses& path, double server_error_us,
   // Student's t with 5 degrees of freedom has the cube of this as its density.
   const auto get_closeness = [](double score) { return 5 / (5 + square(score)); };
   // A queue has no typical length, so its density falls with the inverse of the excess.
-  const auto get_density = [&parameters, get_closeness](double score) {
-    const double closeness = get_closeness(score);
-    const double queue_weight = score > 0 ? parameters.queue_weight : 0;
-    return closeness * square(closeness) +
-           (queue_weight * (1 - closeness) + parameters.fall_weight) /
-               (std::abs(score) + parameters.min_queue_ratio);
-  };
+  const auto get_density =
+      [max_queue_weight = parameters.queue_weight, fall_weight = parameters.fall_weight,
+       min_queue_ratio = parameters.min_queue_ratio, get_closeness](double score) {
+        const double closeness = get_closeness(score);
+        // A comparison would keep the compiler from vectorizing. At zero, the other factor is zero.
+        const double queue_weight = max_queue_weight * (0.5 + std::copysign(0.5, score));
+        return closeness * square(closeness) +
+               (queue_weight * (1 - closeness) + fall_weight) / (std::abs(score) + min_queue_ratio);
+      };
   const double forward_precision = get_precision(kForward);
   const double reverse_precision = get_precision(kReverse);
   const double midpoint_precision = select_min(forward_precision, reverse_precision);

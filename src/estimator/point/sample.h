@@ -12,7 +12,11 @@ namespace curlew::point {
 
 inline constexpr double kInfinity = std::numeric_limits<double>::infinity();
 
+/// Two numbers in one vector register. Each operation has the results of two scalar ones.
+using Lanes [[gnu::vector_size(2 * sizeof(double))]] = double;
+
 [[nodiscard]] constexpr double square(double value) { return value * value; }
+[[nodiscard]] inline Lanes square(Lanes values) { return values * values; }
 
 /// Unlike std::clamp, it returns `low` for a NaN, which a forged calibration can cause.
 [[nodiscard]] constexpr double clamp_number(double value, double low, double high) {
