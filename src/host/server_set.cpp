@@ -170,8 +170,12 @@ void ServerSet::record_reply(std::size_t server_index, const ReplyResult& reply,
   ServerState& server = servers_[server_index];
   if (status == ReplyStatus::kMeasured) {
     server.last_exchange = now;
-    server.stratum = reply.measurement.stratum;
-    server.reference_id = reply.measurement.reference_id;
+    if (server.stratum != reply.measurement.stratum ||
+        server.reference_id != reply.measurement.reference_id) [[unlikely]] {
+      server.stratum = reply.measurement.stratum;
+      server.reference_id = reply.measurement.reference_id;
+      server.has_local_reference = is_local_reference(server.stratum, server.reference_id);
+    }
     ++server.exchange_count;
   }
   if (!is_drop_reason(status)) {
@@ -334,6 +338,21 @@ void ServerSet::fill_status(std::size_t server_index, CounterTime now, ServerSta
 
 bool ServerState::has_fresh_exchange(CounterTime now) const {
   return last_exchange && now - *last_exchange <= kMaxSilentPollCount * exchange_poll_interval;
+}
+
+bool ServerSet::has_local_quorum(const VoteTable& votes, std::size_t local_index,
+                                 CounterTime now) const {
+  std::uint32_t counted_votes = 1U << votes.vote_indexes[local_index];
+  std::size_t missing_count = votes.liar_count;
+  for (std::size_t index = 0; missing_count > 0 && index < votes.vote_indexes.size(); ++index) {
+    if (const std::uint32_t vote = 1U << votes.vote_indexes[index];
+        (counted_votes & vote) == 0 && servers_[index].has_local_reference &&
+        servers_[index].has_fresh_exchange(now)) {
+      counted_votes |= vote;
+      --missing_count;
+    }
+  }
+  return missing_count == 0;
 }
 
 bool ServerSet::has_independent_server(CounterTime now) const {

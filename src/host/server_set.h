@@ -11,6 +11,7 @@
 #include "host/calibration.h"
 #include "host/host_settings.h"
 #include "host/host_status.h"
+#include "host/identity/vote_table.h"
 #include "host/polling/path_poller.h"
 #include "host/polling/request_backoff.h"
 #include "ntp/client_association.h"
@@ -52,6 +53,8 @@ struct ServerState {
   std::uint64_t exchange_count = 0;
   std::uint8_t stratum = 0;
   std::uint32_t reference_id = 0;
+  /// is_local_reference() of the two fields above.
+  bool has_local_reference = false;
   bool is_duplicate = false;
   /// Of the last measurement.
   bool is_fed_by_curlew = false;
@@ -148,6 +151,11 @@ class ServerSet {
   [[nodiscard]] Duration get_poll_interval(const ServerState& server) const {
     return std::max(poll_interval_, server.backoff.get_min_interval());
   }
+
+  /// Returns whether more of `votes` than may lie have a fresh exchange with a local reference,
+  /// given that the server `local_index` has one.
+  [[nodiscard]] bool has_local_quorum(const VoteTable& votes, std::size_t local_index,
+                                      CounterTime now) const;
 
   /// Counts a packet, and adapts that server's backoff only.
   void record_reply(std::size_t server_index, const ReplyResult& reply, CounterTime now);

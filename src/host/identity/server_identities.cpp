@@ -163,13 +163,14 @@ StateIndexes ServerIdentities::select_next_address(std::size_t server_index) {
 
 void ServerIdentities::record_exchange(std::size_t server_index, CounterTime now) {
   ServerIdentity& server = servers_[server_index];
-  if (!server.is_path_confirmed()) [[unlikely]] {
+  if (!confirmed_servers_[server_index] && !server.is_path_confirmed()) [[unlikely]] {
     server.path_address = server.address;
     std::erase_if(server.destinations, [&server](const Destination& destination) {
       return destination.address == server.get_destination();
     });
     server.destinations.push_back({server.get_destination(), server.is_redirected()});
   }
+  confirmed_servers_[server_index] = true;
   server.destinations.back().last_exchange = now;
 }
 
@@ -200,6 +201,10 @@ StateIndexes ServerIdentities::expire_destinations(CounterTime now, Duration win
 }
 
 std::string ServerIdentities::describe_overlap() const {
+  if (votes_.count_votes(~ServerMask{}) == servers_.size() &&
+      std::ranges::none_of(servers_, &ServerIdentity::is_duplicate)) {
+    return "";
+  }
   const ServerMask joined_servers = find_joined_servers();
   for (std::size_t index = servers_.size(); index-- > 0;) {
     if (servers_[index].is_duplicate || joined_servers[index]) {
@@ -237,6 +242,7 @@ StateIndexes ServerIdentities::apply_servers(std::vector<ServerIdentity> servers
     votes_.vote_indexes.push_back(server.vote_index);
   }
   servers_ = std::move(servers);
+  confirmed_servers_.reset();
   return state_indexes;
 }
 

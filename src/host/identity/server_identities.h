@@ -62,6 +62,8 @@ class ServerIdentities {
 
   std::vector<ServerIdentity> servers_;
   VoteTable votes_;
+  /// The servers with an exchange since the last apply_servers(). Their paths are confirmed.
+  ServerMask confirmed_servers_;
 };
 
 }  // namespace curlew
