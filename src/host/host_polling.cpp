@@ -52,12 +52,16 @@ void update_traceability(ServerSet& servers, const VoteTable& votes, std::size_t
   if (!is_local && !timekeeper.is_untraceable()) [[likely]] {
     return;
   }
+  if (is_local && servers.has_local_quorum(votes, server_index, timekeeper.get_counter_time())) {
+    timekeeper.set_untraceable(true);
+    return;
+  }
   ServerMask fresh_servers;
   ServerMask local_servers;
   for (std::size_t index = 0; index < servers.get_server_count(); ++index) {
     const ServerState& server = servers.get_server(index);
     fresh_servers[index] = server.has_fresh_exchange(timekeeper.get_counter_time());
-    local_servers[index] = is_local_reference(server.stratum, server.reference_id);
+    local_servers[index] = server.has_local_reference;
   }
   fresh_servers[server_index] = true;
   local_servers[server_index] = is_local;
