@@ -91,4 +91,18 @@ std::optional<Duration> DelayRecording::find_delay(std::size_t series_index, Dir
   return std::prev(next_row)->delays[static_cast<std::size_t>(direction)];
 }
 
+void DelayRecording::write_contents(ByteWriter& writer) const {
+  // The other members follow from the rows.
+  writer.write_number(series_.size());
+  for (const Series& series : series_) {
+    writer.write_number(series.rows.size());
+    for (const auto& [send_time, delays] : series.rows) {
+      writer.write_number(send_time.count());
+      for (const std::optional<Duration>& delay : delays) {
+        writer.write_number(delay.value_or(kNever).count());
+      }
+    }
+  }
+}
+
 }  // namespace curlew::sim

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "bench/sim/event.h"
+#include "common/byte_stream.h"
 #include "common/csv.h"
 
 namespace curlew::sim {
@@ -26,6 +27,9 @@ class DelayRecording {
   [[nodiscard]] Duration get_min_delay(std::size_t series_index, Direction direction) const {
     return series_[series_index % series_.size()].min_delays[static_cast<std::size_t>(direction)];
   }
+
+  /// Writes bytes that differ for any two recordings whose delays differ.
+  void write_contents(ByteWriter& writer) const;
 
  private:
   static constexpr Duration kMaxDelay = std::chrono::hours{1};

@@ -1,19 +1,28 @@
 #include "bench/sim/event_timeline.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace curlew::sim {
 
 EventTimeline::EventTimeline(const Scenario& scenario,
-                             const std::function<bool(const Event&)>& is_included) {
-  for (const Event& event : scenario.events) {
-    if (is_included(event)) {
-      events_.push_back(&event);
+                             std::function<bool(const Event&)> is_included)
+    : scenario_events_(&scenario.events),
+      known_end_(scenario.events.begin()),
+      is_included_(std::move(is_included)) {
+  include_new_events();
+}
+
+void EventTimeline::include_new_events() {
+  for (; known_end_ != scenario_events_->end(); ++known_end_) {
+    if (is_included_(*known_end_)) {
+      events_.push_back(&*known_end_);
     }
   }
 }
 
 void EventTimeline::find_active_events(ScenarioTime time) {
+  include_new_events();
   active_events_.clear();
   constant_span_ = {ScenarioTime::min(), kNever};
   const auto add_boundary = [&](ScenarioTime boundary) {

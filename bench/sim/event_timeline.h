@@ -12,14 +12,16 @@ struct ActiveEvent {
   TimeSpan occurrence;
 };
 
-/// Tracks which occurrences of a subset of a scenario's events are active.
+/// Tracks which occurrences of a subset of a scenario's events are active. Events may be appended to
+/// the scenario within the capacity of its vector; the next seek_time() includes them.
 class EventTimeline {
  public:
-  EventTimeline(const Scenario& scenario, const std::function<bool(const Event&)>& is_included);
+  /// `is_included` is called again for appended events, so it must capture no local by reference.
+  EventTimeline(const Scenario& scenario, std::function<bool(const Event&)> is_included);
 
   /// Moves to `time`, forward or backward. Returns false if the active set is certainly unchanged.
   bool seek_time(ScenarioTime time) {
-    if (constant_span_.contains_time(time)) [[likely]] {
+    if (constant_span_.contains_time(time) && scenario_events_->end() == known_end_) [[likely]] {
       return false;
     }
     find_active_events(time);
@@ -33,11 +35,15 @@ class EventTimeline {
   [[nodiscard]] ScenarioTime get_next_change_time() const { return constant_span_.end; }
 
  private:
+  void include_new_events();
   void find_active_events(ScenarioTime time);
 
   TimeSpan constant_span_;
+  const std::vector<Event>* scenario_events_;
+  std::vector<Event>::const_iterator known_end_;
   std::vector<ActiveEvent> active_events_;
   std::vector<const Event*> events_;
+  std::function<bool(const Event&)> is_included_;
 };
 
 }  // namespace curlew::sim

@@ -7,13 +7,18 @@ namespace curlew::sim {
 
 HostCounter::HostCounter(const Scenario& scenario, std::size_t host_index)
     : oscillator_(scenario, host_index),
-      random_(scenario.seed, RandomStream::kCounterOrigin, host_index),
-      faults_(build_fault_schedule(scenario, host_index)) {
+      random_(scenario.seed, RandomStream::kCounterOrigin, host_index) {
+  load_faults(scenario, host_index);
+  last_piece_.offset = draw_origin();
+}
+
+void HostCounter::load_faults(const Scenario& scenario, std::size_t host_index) {
+  faults_ = build_fault_schedule(scenario, host_index);
   std::erase_if(faults_, [](const HostFault& fault) {
     return fault.kind != HostFaultKind::kPowerLoss && fault.kind != HostFaultKind::kFreeze &&
            fault.kind != HostFaultKind::kThaw && fault.kind != HostFaultKind::kCounterJump;
   });
-  last_piece_.offset = draw_origin();
+  next_fault_time_ = {};
 }
 
 void HostCounter::discard_history(ScenarioTime time) {

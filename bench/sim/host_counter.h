@@ -16,6 +16,9 @@ class HostCounter {
  public:
   HostCounter(const Scenario& scenario, std::size_t host_index);
 
+  /// Reads the faults again after events were appended to `scenario`.
+  void load_faults(const Scenario& scenario, std::size_t host_index);
+
   std::uint64_t get_ticks(ScenarioTime time) {
     return evaluate_piece(get_piece(time), time).count();
   }

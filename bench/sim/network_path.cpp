@@ -17,7 +17,7 @@ double compute_ramp_scale(Duration ramp, Duration margin) {
 
 NetworkPath::NetworkPath(const Scenario& scenario, std::size_t host_index, std::size_t server_index)
     : random_(scenario.seed, RandomStream::kPath, host_index, server_index),
-      timeline_(scenario, [&](const Event& event) {
+      timeline_(scenario, [&scenario, host_index, server_index](const Event& event) {
         return (event.is_network_effect() || event.has_kind<PollLockstep>()) &&
                !(event.is_shared_queue() && scenario.has_priority()) &&
                scenario.is_path_selected(event, host_index, server_index);

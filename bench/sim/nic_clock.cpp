@@ -31,7 +31,7 @@ NicClock::NicClock(const Scenario& scenario, std::size_t host_index)
       frequency_error_(random_.draw_uniform(-kMaxNicCrystalError, kMaxNicCrystalError)),
       read_time_(scenario.nic_read_time),
       time_before_latch_(random_.draw_duration(read_time_)),
-      timeline_(scenario, [&](const Event& event) {
+      timeline_(scenario, [&scenario, host_index](const Event& event) {
         return event.has_kind<NicFault>() && scenario.is_host_selected(event, host_index);
       }) {}
 

@@ -23,7 +23,7 @@ Oscillator::Oscillator(const Scenario& scenario, std::size_t host_index)
       drift_ppm_per_day_(draw_from_range(random_, settings_->drift_ppm_per_day)),
       temperature_coefficient_ppm_(
           draw_from_range(random_, settings_->temperature_coefficient_ppm)),
-      timeline_(scenario, [&](const Event& event) {
+      timeline_(scenario, [&scenario, host_index](const Event& event) {
         return event.has_kind<TemperatureStep, FrequencyStep>() &&
                scenario.is_host_selected(event, host_index);
       }) {

@@ -68,7 +68,7 @@ ServerModel::ServerModel(const Scenario& scenario, std::size_t host_index, std::
                                   scenario.servers[server_index].min_dispersion)),
       has_fine_root_distance_(scenario.servers[server_index].fine_root_distance),
       timeline_(scenario,
-                [&](const Event& event) {
+                [&scenario, host_index, server_index](const Event& event) {
                   return (event.is_lie() ||
                           event.has_kind<ServerOutage, ServerHoldover, SourceUnlock>()) &&
                          scenario.is_path_selected(event, host_index, server_index);

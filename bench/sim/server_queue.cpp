@@ -41,7 +41,7 @@ ServerQueue::ServerQueue(const Scenario& scenario, std::size_t server_index, Hos
       caller_hosts_(caller_hosts),
       random_(scenario.seed, RandomStream::kBackgroundLoad, server_index, caller_hosts.first),
       lockstep_timeline_(scenario,
-                         [&](const Event& event) {
+                         [server_index](const Event& event) {
                            return event.has_kind<PollLockstep>() &&
                                   event.selects_server(server_index);
                          }),

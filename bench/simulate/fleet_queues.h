@@ -26,6 +26,13 @@ class FleetQueues {
 
   FleetQueues(const sim::Scenario& scenario, sim::HostRange hosts, std::size_t worker_count);
 
+  /// Call it only between resolve_epoch() and begin_epoch().
+  void set_worker_count(std::size_t worker_count) {
+    worker_count_ = worker_count;
+    batches_ = std::vector<Batch>(servers_.size() * worker_count);
+    scratch_keys_ = std::vector<Keys>(worker_count);
+  }
+
   /// Starts collecting the requests of the epoch that follows the last resolved one.
   void begin_epoch(sim::TimeSpan epoch);
 

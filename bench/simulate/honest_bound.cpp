@@ -18,9 +18,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// The second estimator starts this long before a lie, and gets no reply from a server whose lie
-/// ended this long before that start. It exceeds the 3 minutes of the fault model.
-constexpr Duration kLeadTime = 4min;
 /// A vote that has not replied for this long is not part of the quorum.
 constexpr Duration kMaxReplyAge = 8s;
 /// The two estimators reach a quorum, and let old exchanges expire, up to this far apart.
@@ -206,6 +203,11 @@ class HonestBound::EstimatorPair final : public Estimator {
 HonestBound::HonestBound(const sim::Scenario& scenario, std::size_t host_index,
                          const sim::ScenarioTime& now)
     : now_(now) {
+  plan_comparisons(scenario, host_index);
+}
+
+void HonestBound::plan_comparisons(const sim::Scenario& scenario, std::size_t host_index) {
+  comparisons_.clear();
   if (scenario.is_relay_fleet()) {
     // No score has the widths of a relay.
     return;
@@ -241,9 +243,6 @@ std::unique_ptr<Estimator> HonestBound::observe_estimator(std::unique_ptr<Estima
                                                           const EstimatorSettings& settings) {
   latest_bound_ = published_bound_ = previous_bound_ = std::nullopt;
   discard_widths();
-  if (comparisons_.empty()) {
-    return estimator;
-  }
   return std::make_unique<EstimatorPair>(*this, std::move(estimator), settings);
 }
 

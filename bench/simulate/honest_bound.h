@@ -1,6 +1,7 @@
 #pragma once
 
 #include <bitset>
+#include <chrono>
 #include <cstddef>
 #include <deque>
 #include <memory>
@@ -17,11 +18,19 @@ namespace curlew {
 /// own. Until the lie ends, it gets the same calls, except for the exchanges of the liars.
 class HonestBound {
  public:
+  /// The second estimator starts this long before a lie, and gets no reply from a server whose lie
+  /// ended this long before that start. It exceeds the 3 minutes of the fault model.
+  static constexpr Duration kLeadTime = std::chrono::minutes{4};
+
   /// `now` is the host's scenario time, and must outlive this object.
   HonestBound(const sim::Scenario& scenario, std::size_t host_index, const sim::ScenarioTime& now);
 
+  /// Reads the lies again after events were appended to `scenario`. No second estimator may have
+  /// started.
+  void plan_comparisons(const sim::Scenario& scenario, std::size_t host_index);
+
   /// Returns the estimator that the host must use in place of `estimator`, which has `settings`.
-  /// That is `estimator` itself if no server will lie. It must not outlive this object.
+  /// It must not outlive this object.
   [[nodiscard]] std::unique_ptr<Estimator> observe_estimator(std::unique_ptr<Estimator> estimator,
                                                              const EstimatorSettings& settings);
 

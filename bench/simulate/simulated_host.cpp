@@ -100,6 +100,13 @@ SimulatedHost::SimulatedHost(const sim::Scenario& scenario, const RunDescription
 
 SimulatedHost::~SimulatedHost() = default;
 
+void SimulatedHost::reload_events() {
+  counter_.load_faults(scenario_, host_index_);
+  ground_truth_ = GroundTruth(scenario_, host_index_);
+  honest_bound_.plan_comparisons(scenario_, host_index_);
+  faults_ = sim::build_fault_schedule(scenario_, host_index_);
+}
+
 void SimulatedHost::run_epoch(sim::ScenarioTime epoch_end, Tally& tally) {
   tally_ = &tally;
   // A large fleet does not fit in the cache, so each epoch starts with this host's state evicted.

@@ -36,6 +36,9 @@ class SimulatedHost final : private HostActions {
   [[nodiscard]] const std::vector<sim::HostFault>& get_faults() const { return faults_; }
   [[nodiscard]] HostNetwork& get_network() { return network_; }
 
+  /// Reads the scenario's events and duration again, after the change that WarmupPlan permits.
+  void reload_events();
+
   /// Handles the events before `epoch_end`. No fault may be due before then.
   void run_epoch(sim::ScenarioTime epoch_end, Tally& tally);
 
