@@ -8,6 +8,8 @@
 #include <thread>
 #include <vector>
 
+#include "bench/snapshot/snapshot_heap.h"
+
 namespace curlew {
 namespace {
 
@@ -30,16 +32,24 @@ struct WorkerPool::Arena : tbb::task_arena {
   using tbb::task_arena::task_arena;
 };
 
-std::size_t count_available_cores() { return tbb::info::default_concurrency(); }
+std::size_t count_available_cores() {
+  const HeapScope malloc_scope(nullptr);
+  return tbb::info::default_concurrency();
+}
 
 WorkerPool::WorkerPool(std::size_t thread_count) {
   if (thread_count > 1) {
-    arena_ =
-        std::make_unique<Arena>(static_cast<int>(std::min(thread_count, count_available_cores())));
+    const HeapScope malloc_scope(nullptr);
+    worker_count_ =
+        std::min({thread_count, count_available_cores(), SnapshotHeap::kMaxWorkerCount});
+    arena_ = std::make_unique<Arena>(static_cast<int>(worker_count_));
   }
 }
 
-WorkerPool::~WorkerPool() = default;
+WorkerPool::~WorkerPool() {
+  const HeapScope malloc_scope(nullptr);
+  arena_.reset();
+}
 
 void WorkerPool::run_tasks(std::size_t task_count, const Task& task) {
   if (arena_ == nullptr) {
@@ -48,14 +58,20 @@ void WorkerPool::run_tasks(std::size_t task_count, const Task& task) {
     }
     return;
   }
+  const auto run_task = [&task, heap = HeapScope::get_current_heap()](std::size_t task_index,
+                                                                      std::size_t worker_index) {
+    const HeapScope scope(heap, worker_index);
+    task(task_index, worker_index);
+  };
+  const HeapScope malloc_scope(nullptr);
   if constexpr (CURLEW_HAS_THREAD_SANITIZER) {
-    run_tasks_on_new_threads(arena_->max_concurrency(), task_count, task);
+    run_tasks_on_new_threads(worker_count_, task_count, run_task);
     return;
   }
   arena_->execute([&] {
     tbb::parallel_for(
         std::size_t{0}, task_count,
-        [&](std::size_t index) { task(index, tbb::this_task_arena::current_thread_index()); },
+        [&](std::size_t index) { run_task(index, tbb::this_task_arena::current_thread_index()); },
         tbb::simple_partitioner{});
   });
 }

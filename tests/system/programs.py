@@ -16,6 +16,9 @@ SOURCE_DIRECTORY = Path(__file__).resolve().parents[2]
 BUILD_DIRECTORY = Path(os.environ.get("CURLEW_BUILD_DIRECTORY", SOURCE_DIRECTORY / "build"))
 PROGRAM_DIRECTORY = BUILD_DIRECTORY.resolve() / "bin"
 
+# No test or benchmark fills or reads the user's cache. --snapshot-dir still applies.
+os.environ["CURLEW_NO_SNAPSHOTS"] = "1"
+
 Process = subprocess.Popen[str]
 Value = TypeVar("Value")
 

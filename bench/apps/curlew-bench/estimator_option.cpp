@@ -9,7 +9,7 @@
 namespace curlew {
 namespace {
 
-std::map<std::string, EstimatorFactory> list_estimators() {
+std::map<std::string, EstimatorFunction> list_estimators() {
   return {{kProductionEstimatorName, make_feed_forward_estimator},
           {"mean", make_mean_estimator},
           {"radclock", make_radclock_estimator},
@@ -28,9 +28,7 @@ void add_estimator_option(Command& command, std::string& name) {
 }
 
 void select_estimator(const std::string& name, SimulationOptions& options) {
-  options.configure_host = [factory = list_estimators().at(name)](
-                               std::size_t /*host_index*/, std::size_t /*boot_index*/,
-                               HostSettings& settings) { settings.estimator_factory = factory; };
+  options.make_estimator = list_estimators().at(name);
 }
 
 }  // namespace curlew

@@ -174,7 +174,7 @@ Result<int> run_trace_command(const TraceOptions& options) {
   }
   SimulationOptions simulation{.observers = {{host_index, printer.get()}}};
   if (!options.runs_fleet) {
-    simulation.hosts = {host_index, host_index};
+    simulation.hosts = sim::HostRange{host_index, host_index};
   }
   select_estimator(options.estimator_name, simulation);
   run_simulation(scenario, run, simulation, [](const Tally& /*batch*/) {});

@@ -1,0 +1,2 @@
+pkg_check_modules(SNAPSHOT_LIBRARIES REQUIRED IMPORTED_TARGET GLOBAL libzstd nettle)
+curlew_add_library(curlew_snapshot curlew_common curlew_platform PkgConfig::SNAPSHOT_LIBRARIES)

@@ -1,0 +1,5 @@
+# Only a program that links this target uses snapshots. A heap image holds the addresses of the
+# program's functions and virtual tables, so the program must load at a fixed address.
+add_library(curlew_snapshot_allocator OBJECT replaced_operators.cpp)
+target_link_libraries(curlew_snapshot_allocator PUBLIC curlew_snapshot)
+target_link_options(curlew_snapshot_allocator INTERFACE -no-pie LINKER:--build-id)
