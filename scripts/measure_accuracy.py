@@ -34,7 +34,7 @@ QUANTILE_COLUMNS = {
 def run_simulation(scenario: Path, seed: int, bench_options: list[str]) -> Any:
     with tempfile.TemporaryDirectory() as directory:
         command = [str(BENCH_PROGRAM), "simulate", str(scenario), "--json", f"--seed={seed}"]
-        command += [f"--results={directory}/results.db", *bench_options]
+        command += [f"--results={directory}/results.db", "--no-snapshots", *bench_options]
         result = subprocess.run(command, capture_output=True, text=True, check=False)
     if not result.stdout:
         sys.exit(result.stderr)

@@ -12,8 +12,8 @@ struct ActiveEvent {
   TimeSpan occurrence;
 };
 
-/// Tracks which occurrences of a subset of a scenario's events are active. Events may be appended to
-/// the scenario within the capacity of its vector; the next seek_time() includes them.
+/// Tracks which occurrences of a subset of a scenario's events are active. Events may be appended
+/// to the scenario within the capacity of its vector; the next seek_time() includes them.
 class EventTimeline {
  public:
   /// `is_included` is called again for appended events, so it must capture no local by reference.

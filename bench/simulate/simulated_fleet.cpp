@@ -104,7 +104,7 @@ SimulatedFleet::SimulatedFleet(const sim::Scenario& scenario, const RunDescripti
       end_time_(end_time),
       host_set_(options.hosts.value_or(sim::HostRange{0, scenario.get_host_count() - 1})),
       queues_(scenario_,
- sim::HostRange{host_set_.get_indexes().front(), host_set_.get_indexes().back()}, 1),
+              sim::HostRange{host_set_.get_indexes().front(), host_set_.get_indexes().back()}, 1),
       hosts_(host_set_.get_host_count()),
       epoch_length_(kFeedbackEpochLength) {
   start_workers(run, options.thread_count);
@@ -292,8 +292,7 @@ sim::ScenarioTime SimulatedFleet::choose_epoch_end(sim::ScenarioTime start) cons
       std::clamp(start - *std::prev(next_fault), kMinEpochLength, epoch_length_);
   const sim::ScenarioTime event_time =
       std::max(*event_times_.upper_bound(start), start + kFeedbackEpochLength);
-  return std::min(
-      {start + length, start + max_epoch_length_, *next_fault, event_time, end_time_});
+  return std::min({start + length, start + max_epoch_length_, *next_fault, event_time, end_time_});
 }
 
 }  // namespace curlew

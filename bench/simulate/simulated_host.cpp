@@ -102,6 +102,8 @@ SimulatedHost::~SimulatedHost() = default;
 
 void SimulatedHost::reload_events() {
   counter_.load_faults(scenario_, host_index_);
+  probe_schedule_ = sim::ProbeSchedule(scenario_, host_index_);
+  probe_time_ = probe_schedule_.draw_next_time();
   ground_truth_ = GroundTruth(scenario_, host_index_);
   honest_bound_.plan_comparisons(scenario_, host_index_);
   faults_ = sim::build_fault_schedule(scenario_, host_index_);

@@ -30,9 +30,8 @@ std::unique_ptr<WarmupSnapshot> WarmupSnapshot::open_snapshot(const WarmupPlan& 
     return nullptr;
   }
   auto snapshot = [&]() -> Result<std::unique_ptr<WarmupSnapshot>> {
-    CURLEW_ASSIGN_OR_RETURN(
-        const SnapshotKey key,
-        compute_snapshot_key(encode_warmup_inputs(plan, options, estimator_name)));
+    CURLEW_ASSIGN_OR_RETURN(const SnapshotKey key, compute_snapshot_key(encode_warmup_inputs(
+                                                       plan, options, estimator_name)));
     CURLEW_ASSIGN_OR_RETURN(auto heap, SnapshotHeap::create_heap(key[0]));
     CURLEW_ASSIGN_OR_RETURN(auto cache, SnapshotCache::open_cache(*options.snapshots));
     return std::unique_ptr<WarmupSnapshot>(

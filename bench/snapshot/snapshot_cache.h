@@ -20,7 +20,8 @@ struct SnapshotCacheOptions {
 /// A directory of snapshots, which any number of processes may use at once.
 ///
 /// Invariant: a load returns the image of a complete save with the same key, or fails. After a
-/// save, the snapshots take at most `max_size_mib`, and at most half of the space available to them.
+/// save, the snapshots take at most `max_size_mib`, and at most half of the space available to
+/// them.
 class SnapshotCache {
  public:
   /// Creates the directory if it is missing. An image holds code addresses, so this fails if anyone

@@ -1,0 +1,1 @@
+curlew_add_test(snapshot_test curlew_snapshot_allocator curlew_swarm)
