@@ -21,8 +21,15 @@ void EventTimeline::include_new_events() {
   }
 }
 
-void EventTimeline::find_active_events(ScenarioTime time) {
+bool EventTimeline::update_active_events(ScenarioTime time) {
+  const TimeSpan old_span = constant_span_;
   include_new_events();
+  find_active_events(time);
+  // An appended event that has not started is no change: a ServerQueue would reset its poll rate.
+  return !old_span.contains_time(time) || constant_span_.start != old_span.start;
+}
+
+void EventTimeline::find_active_events(ScenarioTime time) {
   active_events_.clear();
   constant_span_ = {ScenarioTime::min(), kNever};
   const auto add_boundary = [&](ScenarioTime boundary) {

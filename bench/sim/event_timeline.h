@@ -24,8 +24,7 @@ class EventTimeline {
     if (constant_span_.contains_time(time) && scenario_events_->end() == known_end_) [[likely]] {
       return false;
     }
-    find_active_events(time);
-    return true;
+    return update_active_events(time);
   }
 
   /// Both lists are in file order.
@@ -36,6 +35,7 @@ class EventTimeline {
 
  private:
   void include_new_events();
+  bool update_active_events(ScenarioTime time);
   void find_active_events(ScenarioTime time);
 
   TimeSpan constant_span_;

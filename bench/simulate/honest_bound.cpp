@@ -208,6 +208,7 @@ HonestBound::HonestBound(const sim::Scenario& scenario, std::size_t host_index,
 
 void HonestBound::plan_comparisons(const sim::Scenario& scenario, std::size_t host_index) {
   comparisons_.clear();
+  can_lies_follow_ = scenario.duration == scenario.warmup;
   if (scenario.is_relay_fleet()) {
     // No score has the widths of a relay.
     return;
@@ -243,6 +244,9 @@ std::unique_ptr<Estimator> HonestBound::observe_estimator(std::unique_ptr<Estima
                                                           const EstimatorSettings& settings) {
   latest_bound_ = published_bound_ = previous_bound_ = std::nullopt;
   discard_widths();
+  if (comparisons_.empty() && !can_lies_follow_) {
+    return estimator;
+  }
   return std::make_unique<EstimatorPair>(*this, std::move(estimator), settings);
 }
 

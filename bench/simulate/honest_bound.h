@@ -30,7 +30,7 @@ class HonestBound {
   void plan_comparisons(const sim::Scenario& scenario, std::size_t host_index);
 
   /// Returns the estimator that the host must use in place of `estimator`, which has `settings`.
-  /// It must not outlive this object.
+  /// That is `estimator` itself if no server will lie. It must not outlive this object.
   [[nodiscard]] std::unique_ptr<Estimator> observe_estimator(std::unique_ptr<Estimator> estimator,
                                                              const EstimatorSettings& settings);
 
@@ -60,6 +60,8 @@ class HonestBound {
   };
 
   const sim::ScenarioTime& now_;
+  /// Whether the scenario is that of a WarmupPlan, to which events may be appended.
+  bool can_lies_follow_ = false;
   /// Those that have not ended, in time order.
   std::deque<Comparison> comparisons_;
   /// Of the second estimator's latest update.

@@ -73,9 +73,9 @@ TEST(WarmupSnapshotTest, DeferringEventsChangesNoRandomScore) {
   for (std::size_t index = 0; index < get_scenario_count(); ++index) {
     const sim::Scenario scenario = draw_warm_scenario(index);
     deferred_count += scenario.events.size() - plan_warmup(scenario).scenario.events.size();
-    EXPECT_TRUE(format_score_json(score_simulation(scenario)) ==
+    EXPECT_EQ(format_score_json(score_simulation(scenario)),
                 format_score_json(score_simulation(scenario, {.defers_events = false})))
-        << "scenario " << index;
+        << sim::format_scenario(scenario);
   }
   EXPECT_GT(deferred_count, get_scenario_count());
 }
@@ -116,7 +116,7 @@ TEST(WarmupSnapshotTest, SnapshotOfAnotherProcessAndVariantChangesNoRandomScore)
     const ObservedRun run =
         run_with_cache(scenario, directory, {.thread_count = 2 - index / 8 % 2});
     EXPECT_THAT(run.messages, ElementsAre(StartsWith("loaded")));
-    EXPECT_TRUE(run.score == format_score_json(score_simulation(scenario)));
+    EXPECT_EQ(run.score, format_score_json(score_simulation(scenario)));
   }
 }
 

@@ -20,7 +20,9 @@ def run_simulation(
     result = run_program(program, *arguments, cwd=home, env=environment)
     assert result.stdout, result.stderr
     score = json.loads(result.stdout)
-    return {key: score[key] for key in score if key not in ("run_id", "started_at")}, result.stderr
+    for key in ("run_id", "start_time", "wall_time_s"):
+        del score[key]
+    return score, result.stderr
 
 
 def test_further_runs_load_the_warmup_and_give_the_same_score(tmp_path: Path) -> None:
