@@ -13,7 +13,7 @@ namespace curlew {
 namespace {
 
 /// For each thread. It covers the round trips within a data center.
-constexpr std::size_t kMaxActiveRequestCount = 128;
+constexpr std::size_t kMaxActiveRequestCount = 64;
 /// With many sources, each gets fewer connections, which take 60 KiB and a handshake each.
 constexpr std::size_t kMaxConnectionCount = 4096;
 
@@ -21,36 +21,59 @@ constexpr std::size_t kMaxConnectionCount = 4096;
 template <typename Value>
 class PendingResults {
  public:
-  explicit PendingResults(std::size_t count) : results_(count), remaining_count_(count) {}
+  PendingResults(std::size_t count, SteadyTime deadline)
+      : results_(count), remaining_count_(count), unstarted_count_(count), deadline_(deadline) {}
+
+  /// Returns the deadline of an item that starts now.
+  SteadyTime extend_deadline() {
+    const std::scoped_lock lock(mutex_);
+    const SteadyTime now = std::chrono::steady_clock::now();
+    deadline_ += std::min(now - std::exchange(last_start_time_, now), SteadyTime::max() - deadline_);
+    return deadline_;
+  }
+
+  /// The call does not return before this, so an item's start may use the caller's arguments.
+  void count_started_item() {
+    const std::scoped_lock lock(mutex_);
+    --unstarted_count_;
+    notify_if_done();
+  }
 
   void set_result(std::size_t index, Result<Value> result) {
     const std::scoped_lock lock(mutex_);
     if (index < results_.size()) {
       results_[index] = std::move(result);
-      if (--remaining_count_ == 0) {
-        condition_.notify_one();
-      }
+      --remaining_count_;
+      notify_if_done();
     }
   }
 
-  /// Returns std::nullopt for the results that are missing at `deadline`.
-  std::vector<std::optional<Result<Value>>> take_results(SteadyTime deadline,
-                                                         DirectoryReaderPool& pool) {
+  /// Returns std::nullopt for the results that are missing at the last item's deadline.
+  std::vector<std::optional<Result<Value>>> take_results(DirectoryReaderPool& pool) {
     constexpr std::chrono::milliseconds kStallCheckInterval{25};
     std::unique_lock lock(mutex_);
-    for (SteadyTime now;
-         remaining_count_ > 0 && (now = std::chrono::steady_clock::now()) < deadline;) {
-      condition_.wait_until(lock, std::min(deadline, now + kStallCheckInterval));
+    while (unstarted_count_ > 0 ||
+           (remaining_count_ > 0 && std::chrono::steady_clock::now() < deadline_)) {
+      condition_.wait_for(lock, kStallCheckInterval);
       pool.replace_stalled_thread();
     }
     return std::exchange(results_, {});
   }
 
  private:
+  void notify_if_done() {
+    if (remaining_count_ == 0 && unstarted_count_ == 0) {
+      condition_.notify_one();
+    }
+  }
+
   std::mutex mutex_;
   std::condition_variable condition_;
   std::vector<std::optional<Result<Value>>> results_;
   std::size_t remaining_count_;
+  std::size_t unstarted_count_;
+  SteadyTime deadline_;
+  SteadyTime last_start_time_ = std::chrono::steady_clock::now();
 };
 
 /// Returns the sources whose ranges must fail, so that the others fit in `max_size`.
@@ -89,6 +112,7 @@ class ConcurrentSourceSet final : public SourceSet {
     for (const std::string& location : locations) {
       if (location.find("://") == std::string::npos) {
         sources_.emplace_back(pool_.make_reader(location), limits_);
+        source_clients_.push_back(nullptr);
         continue;
       }
       CURLEW_RETURN_IF_ERROR(
@@ -104,7 +128,8 @@ class ConcurrentSourceSet final : public SourceSet {
             clients_.emplace_back(),
             HttpClient::create(options.credentials, kMaxActiveRequestCount, connection_count));
       }
-      sources_.emplace_back(make_http_reader(*clients_[url_count++ % thread_count], location),
+      source_clients_.push_back(clients_[url_count++ % thread_count].get());
+      sources_.emplace_back(make_http_reader(*source_clients_.back(), location),
                             limits_);
     }
     return {};
@@ -115,9 +140,9 @@ class ConcurrentSourceSet final : public SourceSet {
                                                   std::chrono::nanoseconds max_age,
                                                   Deadline deadline) override {
     return run_calls<SourceListing>(source_indexes, deadline,
-                                    [&](std::size_t index, auto callback) {
+                                    [&](std::size_t index, Deadline item_deadline, auto callback) {
                                       sources_[source_indexes[index]].list_interval(
-                                          interval, max_age, deadline, std::move(callback));
+                                          interval, max_age, item_deadline, std::move(callback));
                                     });
   }
 
@@ -132,7 +157,7 @@ class ConcurrentSourceSet final : public SourceSet {
                         (oversized.contains(source_index) ? 0 : range->get_size()));
     }
     const std::shared_ptr<std::byte[]> storage(new std::byte[offsets.back()]);
-    const auto start_call = [&](std::size_t index, auto callback) {
+    const auto start_call = [&](std::size_t index, Deadline item_deadline, auto callback) {
       const auto& [source_index, range] = requests[index];
       const std::span bytes(storage.get() + offsets[index], storage.get() + offsets[index + 1]);
       if (const auto entry = oversized.find(source_index); entry != oversized.end()) {
@@ -142,7 +167,7 @@ class ConcurrentSourceSet final : public SourceSet {
         callback(bytes);
       } else {
         sources_[source_index].fetch_range(
-            *range, bytes, deadline, [storage, bytes, callback](const Result<>& result) {
+            *range, bytes, item_deadline, [storage, bytes, callback](const Result<>& result) {
               callback(result.map([bytes] { return std::span<const std::byte>(bytes); }));
             });
       }
@@ -163,27 +188,33 @@ class ConcurrentSourceSet final : public SourceSet {
     return {};
   }
 
-  /// Calls `start_call(index, callback)` for each available source, and waits for the callbacks.
+  /// Calls `start_call(index, deadline, callback)` for each available source, and waits for the
+  /// callbacks.
   template <typename Value>
   std::vector<Result<Value>> run_calls(std::span<const std::size_t> source_indexes,
                                        Deadline deadline, const auto& start_call) {
-    const auto pending = std::make_shared<PendingResults<Value>>(source_indexes.size());
+    const auto pending = std::make_shared<PendingResults<Value>>(source_indexes.size(), deadline);
     for (std::size_t index = 0; index < source_indexes.size(); ++index) {
-      if (const Result<> status = sources_.at(source_indexes[index]).check_availability();
-          !status) {
-        pending->set_result(index, tl::unexpected(status.error()));
-        continue;
-      }
-      start_call(index, [pending, index, deadline](Result<Value> result) {
-        // A failure after the deadline is a timeout, and counts as no result.
-        if (result || std::chrono::steady_clock::now() < deadline) {
-          pending->set_result(index, std::move(result));
+      const auto start_item = [&, pending, index] {
+        const Deadline item_deadline = pending->extend_deadline();
+        if (const Result<> status = sources_[source_indexes[index]].check_availability(); !status) {
+          pending->set_result(index, tl::unexpected(status.error()));
+        } else {
+          start_call(index, item_deadline, [pending, index, item_deadline](Result<Value> result) {
+            // A failure after the deadline is a timeout, and counts as no result.
+            if (result || std::chrono::steady_clock::now() < item_deadline) {
+              pending->set_result(index, std::move(result));
+            }
+          });
         }
-      });
+        pending->count_started_item();
+      };
+      HttpClient* const client = source_clients_.at(source_indexes[index]);
+      client != nullptr ? client->run_when_ready(start_item) : start_item();
     }
     std::vector<Result<Value>> results;
     results.reserve(source_indexes.size());
-    for (auto& result : pending->take_results(deadline, pool_)) {
+    for (auto& result : pending->take_results(pool_)) {
       if (!result) {
         sources_[source_indexes[results.size()]].record_timeout();
         result = make_failure("the request timed out");
@@ -195,6 +226,7 @@ class ConcurrentSourceSet final : public SourceSet {
 
   SourceClient::Limits limits_;
   std::deque<SourceClient> sources_;
+  std::vector<HttpClient*> source_clients_;  ///< Null for a directory.
   // These end first, because their threads use the sources.
   std::vector<std::unique_ptr<HttpClient>> clients_;
   DirectoryReaderPool pool_;

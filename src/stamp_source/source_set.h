@@ -33,7 +33,9 @@ struct FetchedRanges {
 };
 
 /// Retrieves listings and ranges from many stamp directories at once. Thread-safe, and concurrent
-/// calls share the connections. Every call returns by its deadline, with a result for each item.
+/// calls share the connections. Every call returns a result for each item by its deadline. That
+/// moves by the time for which the item waited for the transfer threads, because a timeout closes a
+/// connection, and more handshakes would only add to an overload.
 ///
 /// A source that has let a request time out fails at once in later calls, until it has answered a
 /// probe in the background. It therefore delays one call, and not each.

@@ -17,8 +17,8 @@ namespace {
 
 using std::chrono::steady_clock;
 
-/// A request that has run for longer no longer counts as active.
-constexpr std::chrono::milliseconds kMaxActiveDuration{50};
+/// A request no longer counts as active once the thread has been idle for this long since its start.
+constexpr std::chrono::milliseconds kMaxActiveDuration{20};
 constexpr std::chrono::milliseconds kDeadlineCheckInterval{10};
 
 /// libcurl scans all the connections of a multi handle after each request, so many servers are
@@ -55,10 +55,14 @@ class CurlClient final : public HttpClient {
 
   void start_request(HttpRequest request, Callback callback) override {
     const std::scoped_lock lock(mutex_);
-    if (submitted_.empty()) {
-      commands_.post_completion([] {});
-    }
+    wake_thread();
     submitted_.push_back({std::move(request), std::move(callback)});
+  }
+
+  void run_when_ready(Task task) override {
+    const std::scoped_lock lock(mutex_);
+    wake_thread();
+    tasks_.push_back(std::move(task));
   }
 
  private:
@@ -79,7 +83,7 @@ class CurlClient final : public HttpClient {
 
     std::list<Slot>::iterator position;
     Shard* shard = nullptr;
-    SteadyTime start_time;
+    steady_clock::duration initial_idle_duration{};
     SteadyTime deadline;
     bool is_active = false;
   };
@@ -111,6 +115,13 @@ class CurlClient final : public HttpClient {
     return shards_[std::hash<std::string_view>{}(origin) % shards_.size()];
   }
 
+  /// Needs `mutex_`.
+  void wake_thread() {
+    if (submitted_.empty() && tasks_.empty() && std::this_thread::get_id() != thread_.get_id()) {
+      commands_.post_completion([] {});
+    }
+  }
+
   void run_loop() {
     ::pthread_setname_np(::pthread_self(), "curlew-http");
     sigset_t signals;
@@ -140,12 +151,27 @@ class CurlClient final : public HttpClient {
     return !queued_.empty();
   }
 
+  /// Returns whether a request is queued. Without one, it runs tasks until they make one.
+  bool prepare_next_request() {
+    while (queued_.empty() && !take_submitted_requests()) {
+      std::unique_lock lock(mutex_);
+      if (tasks_.empty()) {
+        return false;
+      }
+      const Task task = std::move(tasks_.front());
+      tasks_.pop_front();
+      lock.unlock();
+      task();
+    }
+    return true;
+  }
+
   void expire_requests(SteadyTime now) {
     for (auto next = running_.begin(); next != running_.end();) {
       Slot& slot = *next++;
       if (slot.deadline <= now) {
         finish_slot(slot, CURLE_OPERATION_TIMEDOUT);
-      } else if (now - slot.start_time >= kMaxActiveDuration) {
+      } else if (idle_duration_ - slot.initial_idle_duration >= kMaxActiveDuration) {
         active_count_ -= std::exchange(slot.is_active, false) ? 1 : 0;
       }
     }
@@ -159,7 +185,7 @@ class CurlClient final : public HttpClient {
   }
 
   void start_queued_requests() {
-    for (; !queued_.empty() && active_count_ < max_active_count_; queued_.pop_front()) {
+    for (; active_count_ < max_active_count_ && prepare_next_request(); queued_.pop_front()) {
       if (idle_.empty()) {
         idle_.emplace_front(credentials_);
       }
@@ -167,7 +193,7 @@ class CurlClient final : public HttpClient {
       Slot& slot = running_.front();
       slot.position = running_.begin();
       slot.shard = &choose_shard(queued_.front().request.url);
-      slot.start_time = steady_clock::now();
+      slot.initial_idle_duration = idle_duration_;
       slot.deadline = queued_.front().request.deadline;
       slot.is_active = true;
       ++active_count_;
@@ -190,7 +216,7 @@ class CurlClient final : public HttpClient {
       }
       wake_time = std::min(wake_time, shard.timer);
     }
-    if (!queued_.empty() && active_count_ < max_active_count_) {
+    if (active_count_ < max_active_count_ && prepare_next_request()) {
       return 0;
     }
     const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(wake_time - now);
@@ -199,7 +225,9 @@ class CurlClient final : public HttpClient {
 
   void wait_for_sockets(int timeout_ms) {
     std::array<epoll_event, 256> events;
+    const SteadyTime start_time = steady_clock::now();
     const int count = ::epoll_wait(epoll_.get(), events.data(), events.size(), timeout_ms);
+    idle_duration_ += steady_clock::now() - start_time;
     for (const epoll_event& event : std::span(events).first(std::max(count, 0))) {
       if (const auto socket = static_cast<int>(event.data.u64 & 0xffffffff);
           socket == commands_.get_descriptor()) {
@@ -234,8 +262,9 @@ class CurlClient final : public HttpClient {
   const LoadedCredentials credentials_;
   const std::size_t max_active_count_;
   CompletionQueue commands_;
-  std::mutex mutex_;
-  std::vector<QueuedRequest> submitted_;  ///< Guarded by `mutex_`.
+  std::mutex mutex_;  ///< Guards the next two members.
+  std::vector<QueuedRequest> submitted_;
+  std::deque<Task> tasks_;
 
   // These belong to `thread_`.
   FileDescriptor epoll_ = adopt_descriptor(::epoll_create1(EPOLL_CLOEXEC), "epoll_create1");
@@ -244,6 +273,7 @@ class CurlClient final : public HttpClient {
   std::list<Slot> running_;
   std::list<Slot> idle_;
   std::size_t active_count_ = 0;
+  steady_clock::duration idle_duration_{};
   SteadyTime next_check_time_;
   bool is_stopping_ = false;
   std::jthread thread_;

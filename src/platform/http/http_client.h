@@ -54,8 +54,8 @@ class HttpClient {
   /// Runs on the client's thread, and may start further requests. An error has no credentials.
   using Callback = std::function<void(Result<HttpResponse>)>;
 
-  /// Up to `max_active_count` requests run at once, and the others wait in order. One that has run
-  /// for long no longer counts, so silent servers do not delay the others.
+  /// Up to `max_active_count` requests run at once, and the others wait in order. One for which the
+  /// client has waited for long no longer counts, so silent servers do not delay the others.
   [[nodiscard]] static Result<std::unique_ptr<HttpClient>> create(
       const HttpCredentials& credentials, std::size_t max_active_count,
       std::size_t max_idle_connection_count);
@@ -65,6 +65,10 @@ class HttpClient {
 
   /// `callback` is called exactly once, at the latest shortly after the deadline.
   virtual void start_request(HttpRequest request, Callback callback) = 0;
+
+  /// Runs `task` on the client's thread once a request could start without waiting. A deadline that
+  /// is set then excludes the time for which the client itself was busy.
+  virtual void run_when_ready(std::function<void()> task) = 0;
 
   /// Returns the responses in the order of `requests`.
   [[nodiscard]] std::vector<Result<HttpResponse>> run_requests(std::vector<HttpRequest> requests);
