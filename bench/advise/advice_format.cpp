@@ -30,6 +30,7 @@ const ChangeDescription& find_description(const Advice& advice, Change change) {
 
 std::vector<std::string> list_step_names(const SearchResult& search) {
   std::vector<std::string> names;
+  names.reserve(search.steps.size());
   for (const Step& step : search.steps) {
     names.push_back(get_change_name(step.change));
   }
@@ -190,10 +191,12 @@ std::string format_advice_text(const Advice& advice) {
     }
   }
   std::vector<std::string> skipped;
+  skipped.reserve(advice.skipped_changes.size());
   for (const auto& [change, reason] : advice.skipped_changes) {
     skipped.push_back(fmt::format("- {}: {}", get_change_name(change), reason));
   }
   std::vector<std::string> assumptions;
+  assumptions.reserve(advice.model_assumptions.size());
   for (const std::string& assumption : advice.model_assumptions) {
     assumptions.push_back("- " + assumption);
   }

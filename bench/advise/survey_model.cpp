@@ -26,7 +26,7 @@ constexpr Duration kLocalSpread = 30us;
 constexpr double kMedianOfTwoWaits = 1.678;
 
 /// An idle Linux host. The survey keeps its core awake, so it measures only `awake_delay`.
-const sim::Latency kAssumedHostLatency{.delay = {15us, 15us}, .spread = 0.6};
+constexpr sim::Latency kAssumedHostLatency{.delay = {15us, 15us}, .spread = 0.6};
 
 struct SurveyedServer {
   std::string name;
@@ -198,8 +198,9 @@ Deployment build_deployment(Survey survey) {
   const bool has_medians = std::ranges::all_of(
       survey.servers, [](const auto& server) { return server.median_round_trip.has_value(); });
   deployment.assumptions = {
-      "All hosts have the surveyed paths and poll each second. Nothing fails, and the network "
-      "stays as busy as during the survey.",
+      std::string(
+          "All hosts have the surveyed paths and poll each second. Nothing fails, and the network "
+          "stays as busy as during the survey."),
       "Each direction takes half of the lowest round trip.",
       has_medians ? "Waits are independent and exponential, fit each median round trip, and are in "
                     "queues that a priority class bypasses."
@@ -210,8 +211,9 @@ Deployment build_deployment(Survey survey) {
           : fmt::format("The servers in the hosts' site are {}. They and any added machine have "
                         "the longest of their round trips.",
                         fmt::join(local_names, ", ")),
-      "Each server is an NTP server, is right, and always advertises its lowest root distance. So "
-      "the model cannot show a gain from faster updates or a finer root distance.",
+      std::string("Each server is an NTP server, is right, and always advertises its lowest root "
+                  "distance. So "
+                  "the model cannot show a gain from faster updates or a finer root distance."),
       fmt::format("A host has the bench's default oscillator, and adds a median of {} to a packet "
                   "while it is idle. The gain of NIC timestamps rests on that figure.",
                   format_duration(kAssumedHostLatency.delay.low))};

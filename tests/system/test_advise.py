@@ -50,7 +50,9 @@ def test_simulate_reproduces_both_confirmations(tmp_path: Path) -> None:
         assert score["bound_terms_us"] == run["bound_terms_us"]
     assert run_advise(tmp_path, SCENARIO, "--json", "--threads", 1).stdout == result.stdout
 
-    text = run_advise(tmp_path, (tmp_path / "advised.toml").read_text(), "-o", "advised.toml").stdout
+    text = run_advise(
+        tmp_path, (tmp_path / "advised.toml").read_text(), "-o", "advised.toml"
+    ).stdout
     assert "No change is needed" in text
     assert "- declarations: each of the hosts' paths is already declared" in text
 
