@@ -289,3 +289,38 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "The history, the trace or the chrony socket has an error."}
+
+  # The metrics of curlewctl stream --metrics-listen.
+  - name: curlew-stream
+    interval: 15s
+    rules:
+      - alert: CurlewStreamLagging
+        expr: curlew_stream_lag_seconds > 10
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The stream is {{ $value | humanizeDuration }} behind. Add mergers or threads."
+
+      - alert: CurlewStreamSourceMissing
+        expr: max by (source) (curlew_stream_source_missing_seconds) > 60
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "Readers of complete slices wait for {{ $labels.source }}."}
+
+      - alert: CurlewStreamMergerDown
+        expr: max(curlew_stream_unavailable_mergers) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} mergers are unavailable."}
+
+      - alert: CurlewStreamGap
+        expr: increase(curlew_stream_slices_total{state="gap"}[10m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "A source lost events, or a file was deleted before its slice was merged."
+
+      - alert: CurlewStreamDamage
+        expr: increase(curlew_stream_read_errors_total[10m]) > 10
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "Stored revisions of slices cannot be read."}

@@ -30,8 +30,9 @@ constexpr std::size_t kStartupBlockCount = 3;
 
 }  // namespace
 
-void DelayTracker::add_sample(const DelaySample& sample, Duration threshold,
-                              Duration route_increase) {
+void DelayTracker::add_sample(DelaySample sample, Duration threshold,
+                              const SourceDiagnostics& source) {
+  remove_clock_steps(sample, to_microseconds(threshold));
   if (!samples_.empty()) {
     const Duration spacing = sample.counter - samples_.back().counter;
     if (std::chrono::abs(spacing) > kMaxSampleSpacing) {
@@ -43,7 +44,7 @@ void DelayTracker::add_sample(const DelaySample& sample, Duration threshold,
   samples_.push_back(sample);
   if (samples_.size() >= kMinBlockSize &&
       sample.counter - samples_.front().counter >= kBlockDuration) {
-    add_block(summarize_samples(), to_microseconds(threshold), to_microseconds(route_increase));
+    add_block(summarize_samples(), to_microseconds(threshold), source);
     samples_.clear();
   }
 }
@@ -54,6 +55,21 @@ std::vector<PathFault> DelayTracker::list_faults(CounterTime now) const {
     faults.emplace_back(increase.fault).age = std::max(now - increase.begin, Duration::zero());
   }
   return faults;
+}
+
+/// A one-way delay lies between zero and the round trip, so a larger change is a clock's. If the
+/// round trip has changed too, nothing shows in which direction.
+void DelayTracker::remove_clock_steps(DelaySample& sample, double threshold_us) {
+  sample.forward_us -= clock_steps_us_;
+  const DelaySample previous = previous_sample_.value_or(sample);
+  const double change_us = sample.forward_us - previous.forward_us;
+  if (std::abs(change_us) > sample.round_trip_us + previous.round_trip_us &&
+      std::abs(sample.round_trip_us - previous.round_trip_us) < threshold_us) {
+    const double step_us = change_us - (sample.round_trip_us - previous.round_trip_us) / 2;
+    clock_steps_us_ += step_us;
+    sample.forward_us -= step_us;
+  }
+  previous_sample_ = sample;
 }
 
 DelayTracker::Block DelayTracker::summarize_samples() const {
@@ -78,12 +94,11 @@ DelayTracker::Block DelayTracker::summarize_samples() const {
 }
 
 void DelayTracker::add_block(const Block& block, double min_threshold_us,
-                             double route_increase_us) {
+                             const SourceDiagnostics& source) {
   if (blocks_.size() == 3) {
     blocks_.erase(blocks_.begin());
   }
   blocks_.push_back(block);
-  const double threshold_us = std::max(min_threshold_us, 2 * baseline_.spread_us[kRoundTripIndex]);
   const auto get_excess_us = [this](const Block& other) {
     return other.get_level_us() - baseline_.get_level_us();
   };
@@ -94,10 +109,11 @@ void DelayTracker::add_block(const Block& block, double min_threshold_us,
     blocks_ = {block};
     update_baseline(block);
   }
-  if (++block_count_ <= kStartupBlockCount && route_increase_us >= min_threshold_us) {
-    double& min_us = baseline_.min_us[kRoundTripIndex];
-    min_us = std::min(min_us, block.min_us[kRoundTripIndex] - route_increase_us);
+  if (++block_count_ <= kStartupBlockCount &&
+      to_microseconds(source.route_increase) >= min_threshold_us) {
+    adopt_earlier_route(block, source);
   }
+  const double threshold_us = std::max(min_threshold_us, 2 * baseline_.spread_us[kRoundTripIndex]);
   attribute_step(block, threshold_us);
 
   const auto is_raised = [&](const Block& other) { return get_excess_us(other) >= threshold_us; };
@@ -108,6 +124,18 @@ void DelayTracker::add_block(const Block& block, double min_threshold_us,
   } else if (is_low(block) && is_low(blocks_.rbegin()[blocks_.size() > 1 ? 1 : 0])) {
     increases_.clear();
     update_baseline(block);
+  }
+}
+
+/// The baseline may be from the new route, or from both routes.
+void DelayTracker::adopt_earlier_route(const Block& block, const SourceDiagnostics& source) {
+  if (source.min_round_trip) {
+    baseline_.min_us[kRoundTripIndex] =
+        std::min(baseline_.min_us[kRoundTripIndex],
+                 to_microseconds(*source.min_round_trip - source.route_increase));
+  }
+  for (double& spread_us : baseline_.spread_us) {
+    spread_us = std::min(spread_us, block.spread_us[kRoundTripIndex]);
   }
 }
 
@@ -191,11 +219,13 @@ void DelayTracker::update_increases(CounterTime begin, double threshold_us) {
                          : increases_.empty() ? begin
                                               : blocks_.back().begin});
   };
-  if (std::abs(unattributed_us) > std::max(total_us / 3, threshold_us / 2)) {
-    add_increase(kRoundTripIndex, step_us);
-  } else {
+  if (std::abs(unattributed_us) <= std::max(total_us / 2, threshold_us)) {
     add_increase(kForwardIndex, steps_us_[kForwardIndex]);
     add_increase(kReverseIndex, steps_us_[kReverseIndex]);
+  }
+  if (increases.empty() && std::abs(unattributed_us) > threshold_us / 2 &&
+      (increases_.empty() || std::abs(unattributed_us) > threshold_us)) {
+    add_increase(kRoundTripIndex, step_us);
   }
   if (!increases.empty()) {
     increases_ = std::move(increases);

@@ -24,9 +24,9 @@ struct DelaySample {
 /// directions. If it does not fit that change, the direction is unknown.
 class DelayTracker {
  public:
-  /// An increase begins at `threshold`, and ends below half of it. `route_increase` is as in
-  /// SourceDiagnostics; it reveals a detour that began before the first sample.
-  void add_sample(const DelaySample& sample, Duration threshold, Duration route_increase);
+  /// An increase begins at `threshold`, and ends below half of it. `source` reveals a detour that
+  /// began before the first samples.
+  void add_sample(DelaySample sample, Duration threshold, const SourceDiagnostics& source);
 
   /// Returns at most one fault for each direction, or one with an unknown direction.
   [[nodiscard]] std::vector<PathFault> list_faults(CounterTime now) const;
@@ -50,12 +50,17 @@ class DelayTracker {
     CounterTime begin;
   };
 
+  void remove_clock_steps(DelaySample& sample, double threshold_us);
   [[nodiscard]] Block summarize_samples() const;
-  void add_block(const Block& block, double min_threshold_us, double route_increase_us);
+  void add_block(const Block& block, double min_threshold_us, const SourceDiagnostics& source);
+  void adopt_earlier_route(const Block& block, const SourceDiagnostics& source);
   void update_baseline(const Block& block);
   void attribute_step(const Block& block, double threshold_us);
   void update_increases(CounterTime begin, double threshold_us);
 
+  /// It is without the steps, whose sum is `clock_steps_us_`.
+  std::optional<DelaySample> previous_sample_;
+  double clock_steps_us_ = 0;
   std::vector<DelaySample> samples_;
   /// The last three, oldest first.
   std::vector<Block> blocks_;

@@ -32,7 +32,7 @@ void PathMonitor::add_exchange(const Exchange& exchange) {
        to_microseconds(std::clamp(exchange.get_round_trip(), Duration{}, kMaxMonitoredRoundTrip)),
        to_microseconds(forward - *path.forward_origin) +
            get_counter_gain_us(exchange.counter_send)},
-      threshold_, path.route_increase);
+      threshold_, path.source);
 }
 
 void PathMonitor::update_faults(DaemonStatus& status, Duration threshold, CounterTicks now_ticks) {
@@ -54,7 +54,7 @@ void PathMonitor::update_faults(DaemonStatus& status, Duration threshold, Counte
     if (std::exchange(path.address, link.address) != link.address) {
       path.delays = {};
     }
-    path.route_increase = server.diagnostics.route_increase;
+    path.source = server.diagnostics;
 
     // The verdicts of a host that is acquiring time again say nothing about the servers.
     const std::optional<PathFaultKind> kind = status.host.limit == ServiceLimit::kContradiction

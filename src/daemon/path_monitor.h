@@ -31,7 +31,7 @@ class PathMonitor {
     DelayTracker delays;
     /// Of the first exchange. It keeps DelaySample::forward_us small.
     std::optional<Duration> forward_origin;
-    Duration route_increase{};
+    SourceDiagnostics source;
     /// The fault that the server's verdict shows, and its start.
     std::optional<PathFaultKind> verdict_kind;
     CounterTime verdict_begin;

@@ -50,10 +50,14 @@ struct FleetSample {
 [[nodiscard]] Result<std::vector<FleetSample>> parse_exporter_text(std::string_view text,
                                                                    const ObservedHost& host);
 
+/// How much of the error of a response an error message repeats.
+enum class ErrorDetail : std::uint8_t { kText, kType };
+
 /// Converts the body of a response of Prometheus to an instant query that gives a vector. A
 /// response with a warning is an error, because it may be incomplete.
 [[nodiscard]] Result<std::vector<FleetSample>> parse_query_response(std::string_view body,
-                                                                    FleetMetric metric);
+                                                                    FleetMetric metric,
+                                                                    ErrorDetail error_detail);
 
 /// The ages in `samples` are as of `time`.
 [[nodiscard]] FleetObservation make_observation(std::span<const FleetSample> samples,

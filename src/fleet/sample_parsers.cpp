@@ -1,3 +1,5 @@
+#include <algorithm>
+#include <array>
 #include <charconv>
 #include <map>
 
@@ -170,12 +172,19 @@ Result<std::vector<FleetSample>> parse_exporter_text(std::string_view text,
   return samples;
 }
 
-Result<std::vector<FleetSample>> parse_query_response(std::string_view body, FleetMetric metric) {
+Result<std::vector<FleetSample>> parse_query_response(std::string_view body, FleetMetric metric,
+                                                      ErrorDetail error_detail) {
   constexpr std::size_t kMaxMessageSize = 300;
+  constexpr auto kErrorTypes = std::to_array<std::string_view>(
+      {"bad_data", "timeout", "canceled", "execution", "internal", "unavailable"});
   ResponseReader reader(metric);
   const bool is_valid = nlohmann::json::sax_parse(body, &reader);
   for (const char* key : {"error", "warnings"}) {
     if (std::string message = reader.fields[key].substr(0, kMaxMessageSize); !message.empty()) {
+      if (error_detail == ErrorDetail::kType) {
+        const auto* const type = std::ranges::find(kErrorTypes, reader.fields["errorType"]);
+        message = type != kErrorTypes.end() ? *type : key;
+      }
       std::ranges::replace_if(message, is_control_character, '?');
       return make_failure("Prometheus reports: {}", message);
     }

@@ -20,7 +20,7 @@ struct TrackedPath {
       const double forward = 180 + forward_us + (30 + forward_queue_us) * draw_wait(random);
       const double reverse = 180 + reverse_us + 30 * draw_wait(random);
       offset_us += 2;
-      tracker.add_sample({now, forward + reverse, forward + offset_us}, 500us, route_increase);
+      tracker.add_sample({now, forward + reverse, forward + offset_us}, 500us, source);
     }
     return tracker.list_faults(now);
   }
@@ -30,7 +30,7 @@ struct TrackedPath {
   double reverse_us = 0;
   double forward_queue_us = 0;
   double offset_us = 0;
-  Duration route_increase{};
+  SourceDiagnostics source;
   CounterTime now;
   DelayTracker tracker;
 };
@@ -80,6 +80,19 @@ TEST(DelayTrackerTest, NoStepOfAClockBeginsAFaultOrGivesAWrongDirection) {
   }
 }
 
+TEST(DelayTrackerTest, KeepsTheDirectionUnlessTheServerStepsAtTheSameInstant) {
+  for (int second = 0; second < 30; ++second) {
+    SCOPED_TRACE(second);
+    TrackedPath path{std::mt19937(second)};
+    path.run_polls(1min);
+    path.reverse_us = 3000;
+    path.run_polls(1s * second);
+    path.offset_us += 200'000;
+    const auto direction = second == 0 ? PathDirection::kUnknown : PathDirection::kReverse;
+    EXPECT_THAT(path.run_polls(30s), ElementsAre(is_detour(direction, 3ms)));
+  }
+}
+
 TEST(DelayTrackerTest, ChangeOfDirectionLooksLikeAStepOfTheServer) {
   TrackedPath path;
   path.run_polls(1min);
@@ -90,10 +103,21 @@ TEST(DelayTrackerTest, ChangeOfDirectionLooksLikeAStepOfTheServer) {
 }
 
 TEST(DelayTrackerTest, DetourBeforeTheStartHasNoDirection) {
-  TrackedPath path{.forward_us = 3000, .route_increase = 3ms};
+  TrackedPath path{.forward_us = 3000, .source = {.min_round_trip = 3360us, .route_increase = 3ms}};
   EXPECT_THAT(path.run_polls(30s), ElementsAre(is_detour(PathDirection::kUnknown, 3ms)));
   path.forward_us = 0;
   EXPECT_THAT(path.run_polls(30s), IsEmpty());
+}
+
+TEST(DelayTrackerTest, FindsADetourThatBeginsAtAnyTimeAfterTheStart) {
+  for (int second = 1; second < 40; ++second) {
+    SCOPED_TRACE(second);
+    TrackedPath path{std::mt19937(second)};
+    path.run_polls(1s * second);
+    path.forward_us = 3000;
+    path.source = {.min_round_trip = 3360us, .route_increase = 3ms};
+    EXPECT_THAT(path.run_polls(30s), ElementsAre(is_detour(PathDirection::kForward, 3ms)));
+  }
 }
 
 TEST(DelayTrackerTest, SeparatesAQueueFromTheOppositeDetour) {

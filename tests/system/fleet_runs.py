@@ -60,10 +60,9 @@ class Sites:
     def write_scenario(
         self, path: Path, faults: Sequence[Fault], duration_s: int, is_noisy: bool
     ) -> None:
-        """The network is that of storm-short, or of storm-realistic-short."""
-        name = "storm-realistic-short" if is_noisy else "storm-short"
-        text = (SOURCE_DIRECTORY / f"scenarios/{name}.toml").read_text()
-        network = text[text.index("server = [") : text.index("event = [")]
+        """The network is that of storm-realistic-short, with or without its conditions."""
+        text = (SOURCE_DIRECTORY / "scenarios/storm-realistic-short.toml").read_text()
+        network = text[text.index("server = [") : text.index("event =" if is_noisy else "condition =")]
         sites = ", ".join(f'{{name = "{key}", hosts = {len(getattr(self, key))}}}' for key in "abc")
         events = ",\n".join(
             f'{{at = "{WARMUP_S + fault.start_s}s", {keys}}}'
@@ -170,6 +169,7 @@ def start_fleet_run(
                 cwd=directory,
                 env=os.environ | {"TMPDIR": str(directory)},
                 stdout=subprocess.DEVNULL,
+                stderr=stack.enter_context((directory / "bench.log").open("w")),
             )
         )
         # After SIGTERM, the bench removes its directories.
@@ -186,8 +186,8 @@ def start_fleet_run(
         stack.enter_context(
             start_program(BUILD_DIRECTORY.resolve() / "test-bin/live_exporters", *arguments)
         )
-        # The last knot of the counter table is a second after the end of the scenario.
-        table = (memory_directory / "host-0/counter-table").read_bytes()
-        end_s = struct.unpack("<q", table[-16:-8])[0] / 1e9 - 1
+        # Without a reboot, a counter table's last knot is a second after the end of the scenario.
+        tables = [path.read_bytes() for path in memory_directory.glob("host-*/counter-table")]
+        end_s = max(struct.unpack("<q", table[-16:-8])[0] for table in tables) / 1e9 - 1
         disk_directory = next(path for path in directory.glob("curlew-bench-*") if path.is_dir())
         yield FleetRun(prometheus, exporters, disk_directory, end_s - duration_s)

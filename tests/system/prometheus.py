@@ -6,7 +6,7 @@ import http.client
 import json
 import socket
 import urllib.parse
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -51,13 +51,14 @@ def start_prometheus(
     site_targets: dict[str, list[str]],
     *options: str,
     scrape_interval_s: int = SCRAPE_INTERVAL_S,
+    target_groups: Sequence[object] = (),
 ) -> Iterator[Prometheus]:
     """The targets of the site "" get no label. With `options`, the caller waits for the start."""
     groups = [{"targets": value, "labels": {"site": key}} for key, value in site_targets.items()]
     config = {
         "global": {"scrape_interval": f"{scrape_interval_s}s"},
         "rule_files": [str(ALERT_RULES)],
-        "scrape_configs": [{"job_name": "curlew", "static_configs": groups}],
+        "scrape_configs": [{"job_name": "curlew", "static_configs": [*groups, *target_groups]}],
     }
     (directory / "prometheus.yml").write_text(json.dumps(config))
     address = f"127.0.0.1:{find_free_port(socket.SOCK_STREAM)}"

@@ -49,6 +49,35 @@ def test_one_lying_server_gives_one_alert_for_the_site(tmp_path: Path) -> None:
     run_promtool("test", "rules", path)
 
 
+@pytest.mark.parametrize(
+    ("name", "metric", "quiet_values", "firing_values"),
+    [
+        ("Lagging", "lag_seconds", "9x20", "11x20"),
+        ("SourceMissing", 'source_missing_seconds{source="a"}', "50x20", "0+60x20"),
+        ("MergerDown", "unavailable_mergers", "0x18 1 1", "1x20"),
+        ("Gap", 'slices_total{state="gap"}', "3x20", "0x15 1x5"),
+        ("Damage", "read_errors_total", "0x15 50x5", "0+5x20"),
+    ],
+)
+def test_alerts_on_the_stream(
+    tmp_path: Path, name: str, metric: str, quiet_values: str, firing_values: str
+) -> None:
+    query = f'count(ALERTS{{alertname="CurlewStream{name}",alertstate="firing"}}) or vector(0)'
+    tests = [
+        {
+            "interval": "1m",
+            "input_series": [{"series": f"curlew_stream_{metric}", "values": values}],
+            "promql_expr_test": [
+                {"eval_time": "20m", "expr": query, "exp_samples": [{"labels": "{}", "value": count}]}
+            ],
+        }
+        for count, values in enumerate([quiet_values, firing_values])
+    ]
+    path = tmp_path / "stream.yml"
+    path.write_text(json.dumps({"rule_files": [str(ALERT_RULES)], "tests": tests}))
+    run_promtool("test", "rules", path)
+
+
 def start_site(
     stack: contextlib.ExitStack, directory: Path, settings: str
 ) -> tuple[list[ScriptedServer], list[str]]:
@@ -85,7 +114,7 @@ def test_live_faults_alert_within_a_minute_and_a_quiet_site_does_not(tmp_path: P
 
         def get_alerts() -> Alerts:
             return {
-                (labels["alertname"], labels["site"], labels.get("server", "")): summary
+                (labels["alertname"], labels.get("site", ""), labels.get("server", "")): summary
                 for labels, summary in (
                     (alert["labels"], alert["annotations"]["summary"])
                     for alert in query_api("alerts")["alerts"]

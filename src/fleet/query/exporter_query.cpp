@@ -51,6 +51,9 @@ Result<FleetObservation> query_exporters(std::span<const std::string> targets,
                             target.substr(0, has_site ? site_size : 0)};
     const std::string url = make_exporter_url(host.name);
     CURLEW_RETURN_IF_ERROR(check_http_url(url));
+    if (url.find_first_of("?#") != std::string::npos) {
+      return make_input_error("the URL of an exporter must have no query and no fragment");
+    }
     if (!urls.insert(url).second) {
       return make_input_error("the exporter {} is given twice", url);
     }

@@ -47,9 +47,10 @@ constexpr auto kFleetExpressions = std::to_array<std::pair<FleetMetric, std::str
      "max by (instance, site) (up{0} == 0 unless on (instance) curlew_daemon_up{0})"},
 });
 
-/// Exact for the last 10 minutes, and within 10 minutes for the last day.
+/// The resolution falls with the age of the outage, to 10 minutes for the last day.
 constexpr std::string_view kLastReportExpression =
-    "time() - max by (instance, site) (max_over_time(timestamp(curlew_uptime_seconds{0})[10m:10s]) "
+    "time() - max by (instance, site) (max_over_time(timestamp(curlew_uptime_seconds{0})[30s:1s]) "
+    "or max_over_time(timestamp(curlew_uptime_seconds{0})[10m:10s]) "
     "or max_over_time(timestamp(curlew_uptime_seconds{0})[1d:10m]))";
 
 std::string quote_promql_text(std::string_view text) {
@@ -91,10 +92,11 @@ Result<std::string> make_label_matchers(const std::vector<std::string>& labels) 
 
 class PrometheusClient {
  public:
-  PrometheusClient(HttpClient& client, std::string url, Duration timeout)
+  PrometheusClient(HttpClient& client, std::string url, Duration timeout, ErrorDetail error_detail)
       : client_(client),
         url_(std::move(url)),
-        deadline_(std::chrono::steady_clock::now() + timeout) {
+        deadline_(std::chrono::steady_clock::now() + timeout),
+        error_detail_(error_detail) {
     url_.erase(url_.find_last_not_of('/') + 1);
   }
 
@@ -123,12 +125,11 @@ class PrometheusClient {
  private:
   [[nodiscard]] Result<std::vector<FleetSample>> read_response(const HttpResponse& response,
                                                                FleetMetric metric) const {
-    // The body of a refusal may repeat the credentials.
     if (response.status == 401 || response.status == 403) {
       return make_failure("{}: HTTP status {}; check --password-file or --token-file", url_,
                           response.status);
     }
-    auto samples = parse_query_response(response.body, metric);
+    auto samples = parse_query_response(response.body, metric, error_detail_);
     if (!samples) {
       return make_failure("{}: HTTP status {}: {}", url_, response.status, samples.error().message);
     }
@@ -138,6 +139,7 @@ class PrometheusClient {
   HttpClient& client_;
   std::string url_;
   std::chrono::steady_clock::time_point deadline_;
+  ErrorDetail error_detail_;
 };
 
 /// A host that is down exports nothing, so its site and the start of its outage are in the past.
@@ -172,7 +174,10 @@ Result<FleetObservation> query_prometheus(const PrometheusQuery& query,
   CURLEW_ASSIGN_OR_RETURN(
       const auto http_client,
       HttpClient::create(credentials, kFleetExpressions.size(), kFleetExpressions.size()));
-  const PrometheusClient client(*http_client, query.url, timeout);
+  // A proxy's error message may repeat the Authorization header.
+  const bool has_secret = !credentials.password_path.empty() || !credentials.token_path.empty();
+  const PrometheusClient client(*http_client, query.url, timeout,
+                                has_secret ? ErrorDetail::kType : ErrorDetail::kText);
 
   std::vector<FleetSample> samples;
   std::optional<UnixTime> time = query.time;

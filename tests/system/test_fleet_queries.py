@@ -1,0 +1,186 @@
+"""`curlewctl fleet` with credentials, unusual labels, hosts that are down, and bad input."""
+
+import contextlib
+import http.server
+import json
+import socket
+import subprocess
+import threading
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import pytest
+from curlew_daemon import Host
+from fleet_runs import read_fleet_report
+from nts_servers import CertificateAuthority
+from programs import find_free_port, run_program, start_program, stop_process, wait_until
+from prometheus import start_prometheus
+
+PASSWORD = "s3cret-word"
+PASSWORD_HASH = "$2b$04$uAHAttvX2DOKbLH3LItbZO/pgviz2k6uvd1gAjWiM9t8HZnpfRM7e"
+SITE = 'Zürich "1" \\ {x}.*'
+HEALTHY_METRICS = (
+    "curlew_daemon_up 1\ncurlew_synchronized 1\ncurlew_min_delay_increase_seconds 5e-4\n"
+)
+
+
+def run_fleet(*arguments: object) -> subprocess.CompletedProcess[str]:
+    result = run_program("curlewctl", "fleet", *arguments)
+    assert PASSWORD not in result.stdout + result.stderr
+    return result
+
+
+@contextlib.contextmanager
+def start_web_server(status: int, body: str) -> Iterator[tuple[str, list[str | None]]]:
+    """Yields the address, and the Authorization header of each request. "{0}" in `body` is that."""
+    authorizations: list[str | None] = []
+
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            self.rfile.read(int(self.headers["Content-Length"] or 0))
+            authorizations.append(self.headers["Authorization"])
+            self.send_response(status)
+            self.send_header("Location", "/elsewhere")
+            self.end_headers()
+            self.wfile.write(body.replace("{0}", str(authorizations[-1])).encode())
+
+        def do_POST(self) -> None:
+            self.do_GET()
+
+        def log_message(self, *_: Any) -> None:
+            pass
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, args=[0.01]).start()
+        try:
+            yield f"127.0.0.1:{server.server_port}", authorizations
+        finally:
+            server.shutdown()
+
+
+def test_hosts_without_time_daemon_or_exporter_keep_their_site(tmp_path: Path) -> None:
+    with contextlib.ExitStack() as stack:
+        silent_server = stack.enter_context(socket.socket(socket.AF_INET, socket.SOCK_DGRAM))
+        silent_server.bind(("127.0.0.1", 0))
+        address = f"127.0.0.1:{silent_server.getsockname()[1]}"
+        host = Host(tmp_path, [address], f"site = {json.dumps(SITE)}")
+        daemon = stack.enter_context(host.start_daemon())
+        options = ["--serve", "--listen=127.0.0.1:0", f"--runtime-dir={host.runtime_directory}"]
+        exporter = stack.enter_context(
+            start_program("curlewctl", "metrics", *options, stdout=subprocess.PIPE)
+        )
+        assert exporter.stdout is not None
+        target = exporter.stdout.readline().split()[-1]
+        url = stack.enter_context(start_prometheus(tmp_path, {"": [target]}, scrape_interval_s=1)).url
+
+        def wait_for_cause(cause: str, *arguments: str) -> Any:
+            def find_incident() -> Any:
+                result = run_fleet("--json", *arguments)
+                incidents = json.loads(result.stdout)["incidents"] if result.stdout else []
+                return incidents[0] if [entry["cause"] for entry in incidents] == [cause] else None
+
+            incident = wait_until(find_incident, cause)
+            assert (incident["sites"], incident["hosts"]) == ([SITE], [target])
+            return incident
+
+        wait_for_cause("dead_server", "--prometheus", url, "--label", f"site={SITE}")
+        assert wait_for_cause("dead_server", target)["unsynchronized_host_count"] == 1
+        stop_process(daemon)
+        assert wait_for_cause("daemon_down", "--prometheus", url)["since"]
+        wait_for_cause("daemon_down", target)
+        stop_process(exporter)
+        assert wait_for_cause("hosts_down", "--prometheus", url)["since"]
+        assert wait_for_cause("hosts_down", f"{SITE}={target}")["since"] is None
+        result = run_fleet("--prometheus", url, "--label", "job=other")
+        assert (result.returncode, result.stdout) == (1, "")
+        assert 'no Curlew host with the labels {job="other"}' in result.stderr
+
+
+def test_prometheus_with_tls_a_client_certificate_and_a_password(tmp_path: Path) -> None:
+    authority = CertificateAuthority(tmp_path / "authority.pem")
+    certificate = tmp_path / "certificate.pem"
+    authority.issue_certificate(certificate)
+    tls = {"cert_file": str(certificate), "key_file": str(certificate)}
+    tls |= {"client_ca_file": str(authority.path), "client_auth_type": "RequireAndVerifyClientCert"}
+    web_config = {"tls_server_config": tls, "basic_auth_users": {"ops": PASSWORD_HASH}}
+    (tmp_path / "web.yml").write_text(json.dumps(web_config))
+    (tmp_path / "password").write_text(f"ops:{PASSWORD}\n")
+    options = [f"--ca-file={authority.path}", f"--cert-file={certificate}"]
+    options.append(f"--password-file={tmp_path}/password")
+    with (
+        start_web_server(200, HEALTHY_METRICS) as (target, _),
+        start_prometheus(
+            tmp_path,
+            {"a": [target]},
+            *(f"--web.config.file={tmp_path}/web.yml", "--web.route-prefix=/prefix"),
+            "--web.external-url=https://localhost/prefix",
+            scrape_interval_s=1,
+        ) as prometheus,
+    ):
+        url = f"--prometheus=https://{prometheus.address}/prefix/"
+        wait_until(lambda: "No incident" in run_fleet(url, *options).stdout, "a report")
+        for omitted in options:
+            result = run_fleet(url, *(option for option in options if option != omitted))
+            assert (result.returncode, result.stdout) == (1, "")
+        assert "HTTP status 401; check --password-file" in result.stderr
+
+
+@pytest.mark.parametrize(
+    ("status", "body", "message"),
+    [
+        (403, '{"status": "error", "error": "{0}"}', "HTTP status 403"),
+        (400, '{"status": "error", "errorType": "timeout", "error": "{0}"}', "reports: timeout"),
+        (302, "", "HTTP status 302"),
+        (200, "<html>{0}", "not a query result"),
+        (200, '{"status": "success", "warnings": ["partial {0}"]}', "reports: warnings"),
+        (200, "[" * 100_000, "not a query result"),
+    ],
+    ids=["refusal", "error", "redirect", "page", "warning", "nesting"],
+)
+def test_failed_query_gives_no_report_and_no_token(
+    tmp_path: Path, status: int, body: str, message: str
+) -> None:
+    (tmp_path / "token").write_text(PASSWORD + "\r\n")
+    with start_web_server(status, body) as (address, authorizations):
+        result = run_fleet(f"--prometheus=http://{address}", f"--token-file={tmp_path}/token")
+    assert (result.returncode, result.stdout, authorizations) == (1, "", [f"Bearer {PASSWORD}"])
+    assert message in result.stderr
+
+
+def test_quotes_the_error_of_a_query_without_credentials() -> None:
+    with start_web_server(422, '{"error": "too many samples\\u001b"}') as (address, _):
+        assert "too many samples?\n" in run_fleet(f"--prometheus=http://{address}").stderr
+
+
+def test_exporters_of_an_older_release_and_of_another_program() -> None:
+    with (
+        start_web_server(200, "curlew_daemon_up 1\r\ncurlew_synchronized 0 17\r\n") as (old, _),
+        start_web_server(200, "node_load1 0.5\n") as (foreign, _),
+    ):
+        report = read_fleet_report("--timeout=60s", old, f"http://{foreign}")
+    assert [entry["cause"] for entry in report["incidents"]] == ["hosts_down", "unsynchronized"]
+    assert (report["host_count"], report["outdated_host_count"]) == (2, 1)
+
+
+@pytest.mark.parametrize(
+    "arguments",
+    [
+        "",
+        "--prometheus=http://{0} {0}",
+        f"--prometheus=http://ops:{PASSWORD}@{{0}}",
+        f"--prometheus=http://{{0}}/?token={PASSWORD}",
+        f"ops:{PASSWORD}@{{0}}",
+        f"http://{{0}}/metrics?token={PASSWORD}",
+        "--prometheus=ftp://{0}",
+        "--prometheus=http://{0} --label=a-b=c",
+        "--prometheus=http://{0} --label=job",
+        "--prometheus=http://{0} --token-file=/nonexistent",
+        "--prometheus=http://{0} --timeout=0",
+        "{0} http://{0}",
+    ],
+)
+def test_refuses_bad_arguments(arguments: str) -> None:
+    address = f"127.0.0.1:{find_free_port(socket.SOCK_STREAM)}"
+    result = run_fleet(*arguments.format(address).split())
+    assert (result.returncode, result.stdout) == (2, "")

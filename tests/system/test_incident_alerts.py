@@ -1,0 +1,117 @@
+"""The alert CurlewIncident, on the series of three sites."""
+
+import json
+from collections.abc import Iterable
+from pathlib import Path
+
+import pytest
+from fleet_runs import SERVERS
+from prometheus import ALERT_RULES, run_promtool
+
+HOSTS = [f"{site}{index}" for site in "abc" for index in range(4)]
+
+# The value of each series, by its name and labels.
+Series = dict[str, float]
+
+
+def make_series(name: str, hosts: Iterable[str], value: float, **labels: str) -> Series:
+    text = "".join(f',{key}="{label}"' for key, label in labels.items())
+    return {f'{name}{{job="curlew",instance="{host}",site="{host[0]}"{text}}}': value for host in hosts}
+
+
+def make_faults(sites: str, servers: Iterable[str], fault: str, **labels: str) -> Series:
+    hosts = [host for host in HOSTS if host[0] in sites]
+    series: Series = {}
+    for server in servers:
+        labels |= {"server": server, "fault": fault}
+        series |= make_series("curlew_server_fault_age_seconds", hosts, 30, **labels)
+        if "direction" in labels:
+            series |= make_series("curlew_server_delay_increase_seconds", hosts, 3.01e-3, **labels)
+    return series
+
+
+def make_alert(summary: str, **labels: str) -> dict[str, object]:
+    return {"exp_labels": {"severity": "warning", **labels}, "exp_annotations": {"summary": summary}}
+
+
+CUT_SUMMARY = "4 hosts are cut off from the other sites, or have lost power."
+CASES: dict[str, tuple[Series, list[dict[str, object]]]] = {
+    "detour": (
+        make_faults("a", ["b2", "b1"], "detour", direction="forward"),
+        [
+            make_alert(
+                "Requests from 4 hosts to b1, b2 take 3ms longer.",
+                **{"cause": "detour", "fault": "detour", "site": "a", "direction": "forward"},
+            )
+        ],
+    ),
+    "congestion": (
+        make_faults("b", ["a1"], "congestion", direction="reverse"),
+        [
+            make_alert(
+                "Replies to 4 hosts from a1 queue for 3ms longer.",
+                **{"cause": "congestion", "fault": "congestion", "site": "b"},
+                direction="reverse",
+            )
+        ],
+    ),
+    "liar": (
+        make_faults("ab", ["a2"], "wrong_time"),
+        [make_alert("a2 gives 8 hosts a wrong time.", cause="wrong_server", server="a2")],
+    ),
+    "dead": (
+        make_faults("abc", ["b2"], "silence"),
+        [
+            make_alert(
+                "b2 gives no site a usable reply. 12 hosts poll it.", cause="dead_server", server="b2"
+            )
+        ],
+    ),
+    "route": (
+        make_faults("a", ["b1"], "silence"),
+        [
+            make_alert(
+                "4 hosts get no usable reply from b1, although others do.",
+                cause="unreachable_server",
+                site="a",
+            )
+        ],
+    ),
+    "cut": (
+        make_faults("c", SERVERS[:4], "silence") | make_faults("ab", SERVERS[4:], "silence"),
+        [make_alert(CUT_SUMMARY, cause="cut_site", site="c")],
+    ),
+    "reboot": (
+        make_series("curlew_host_uptime_seconds", HOSTS[4:7], 20),
+        [make_alert("3 hosts have booted in the last 10 minutes.", cause="mass_reboot", site="b")],
+    ),
+}
+CASES["overlap"] = (
+    {key: value for series, _ in CASES.values() for key, value in series.items()},
+    [alert for _, alerts in CASES.values() for alert in alerts],
+)
+CASES["unscraped"] = (
+    make_series("up", HOSTS[8:], 0),
+    [make_alert(CUT_SUMMARY, cause="cut_site", site="c")],
+)
+CASES["noise"] = (
+    make_faults("a", ["b1"], "outlier")
+    | make_series("curlew_server_delay_increase_seconds", ["a0"], 1e-3, fault="detour")
+    | make_series("curlew_host_uptime_seconds", ["a0", "a1", "b0"], 20),
+    [],
+)
+
+
+@pytest.mark.parametrize("name", CASES)
+def test_fires_once_for_each_cause(tmp_path: Path, name: str) -> None:
+    faults, expected_alerts = CASES[name]
+    series = make_series("up", HOSTS, 1) | make_series("curlew_daemon_up", HOSTS, 1)
+    for server in SERVERS:
+        series |= make_series("curlew_server_kind", HOSTS, 1, server=server)
+    inputs = [{"series": key, "values": f"{value}x4"} for key, value in (series | faults).items()]
+    check = {"eval_time": "30s", "alertname": "CurlewIncident", "exp_alerts": expected_alerts}
+    test = {"interval": "15s", "input_series": inputs, "alert_rule_test": [check]}
+    path = tmp_path / "incidents.yml"
+    document = {"rule_files": [str(ALERT_RULES)], "evaluation_interval": "5s", "tests": [test]}
+    path.write_text(json.dumps(document))
+    run_promtool("test", "rules", path)
