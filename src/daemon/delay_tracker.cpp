@@ -220,8 +220,13 @@ void DelayTracker::update_increases(CounterTime begin, double threshold_us) {
                                               : blocks_.back().begin});
   };
   if (std::abs(unattributed_us) <= std::max(total_us / 2, threshold_us)) {
-    add_increase(kForwardIndex, steps_us_[kForwardIndex]);
-    add_increase(kReverseIndex, steps_us_[kReverseIndex]);
+    for (const auto& [index, other_index] :
+         {std::pair(kForwardIndex, kReverseIndex), std::pair(kReverseIndex, kForwardIndex)}) {
+      // The round trip measures a step of only one direction without the clocks' errors.
+      const bool is_only_step =
+          steps_us_[index] >= threshold_us && steps_us_[other_index] < threshold_us;
+      add_increase(index, is_only_step ? step_us : steps_us_[index]);
+    }
   }
   if (increases.empty() && std::abs(unattributed_us) > threshold_us / 2 &&
       (increases_.empty() || std::abs(unattributed_us) > threshold_us)) {
