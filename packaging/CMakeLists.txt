@@ -46,7 +46,8 @@ install(FILES ${CMAKE_CURRENT_BINARY_DIR}/curlew.pc DESTINATION ${CMAKE_INSTALL_
 # Every unit includes the same sandbox.
 file(READ systemd/sandbox.conf sandbox)
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS systemd/sandbox.conf)
-foreach(unit curlewd curlew-metrics curlew-relay curlew-server curlew-wait-sync)
+foreach(unit curlewd curlew-metrics curlew-publish curlew-relay curlew-server curlew-stream
+                     curlew-wait-sync)
   configure_file(systemd/${unit}.service.in ${unit}.service @ONLY)
   install(FILES ${CMAKE_CURRENT_BINARY_DIR}/${unit}.service DESTINATION lib/systemd/system)
 endforeach()
@@ -79,6 +80,7 @@ curlew_install_compressed(${changelog} ${documentation_directory}/changelog.gz p
 curlew_install_compressed(${changelog} ${documentation_directory}-bench/changelog.gz bench)
 install(FILES curlewd.toml prometheus/alerts.yml prometheus/inhibit.yml grafana/dashboard.json
         DESTINATION ${data_directory})
+install(DIRECTORY nginx DESTINATION ${data_directory})
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/scenarios DESTINATION ${data_directory} COMPONENT bench)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/bench/docs/ DESTINATION ${documentation_directory}-bench
         COMPONENT bench)

@@ -1,6 +1,7 @@
 #include <ctime>
 #include <numeric>
 
+#include "apps/curlewctl/credential_options.h"
 #include "common/text.h"
 #include "common/units.h"
 #include "stamp_source/source_set.h"
@@ -75,9 +76,7 @@ void add_fetch_command(Command& program, const WorkloadOptions& workload) {
   Command command = program.add_subcommand("fetch", "Time a merger's retrieval, without merging");
   auto& options = command.make_options<FetchOptions>();
   command.add_option("--sources", options.sources_path, "As for curlewctl stream").set_required();
-  command.add_option("--ca-file", options.sources.credentials.ca_path, "As for curlewctl stream");
-  command.add_option("--cert-file", options.sources.credentials.certificate_path,
-                     "As for curlewctl stream");
+  add_credential_options(command, options.sources.credentials);
   command.add_option("--slice-length", options.slice_length, "As for curlewctl stream");
   command.add_option("--duration", options.duration, "Time to retrieve");
   command.set_action([&options, &workload] { return fetch_slices(options, workload); });

@@ -197,7 +197,11 @@ def test_manual_from_package_covers_the_help_text(package_root: Path, program: s
 
 @pytest.mark.skipif(not shutil.which("systemd-analyze"), reason="systemd is not installed")
 @pytest.mark.parametrize(
-    "name", ["curlewd", "curlew-metrics", "curlew-relay", "curlew-server", "curlew-wait-sync"]
+    "name",
+    [
+        *("curlewd", "curlew-metrics", "curlew-publish", "curlew-relay", "curlew-server"),
+        *("curlew-stream", "curlew-wait-sync"),
+    ],
 )
 def test_unit_from_package_is_valid_and_hardened(
     package_root: Path, tmp_path: Path, name: str

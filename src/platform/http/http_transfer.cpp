@@ -13,6 +13,8 @@ namespace {
 constexpr int kPartialContent = 206;
 /// For the error page of a range request, which is read so that the connection can be reused.
 constexpr std::size_t kMaxErrorBodySize = 4096;
+/// libcurl keeps all headers, and has no limit of its own before release 8.3.
+constexpr std::size_t kMaxHeaderSize = 65536;
 
 Result<std::string> read_secret(const std::filesystem::path& path) {
   constexpr std::size_t kMaxSize = 65536;
@@ -57,6 +59,8 @@ HttpTransfer::HttpTransfer(const LoadedCredentials& credentials)
   ::curl_easy_setopt(handle, CURLOPT_PRIVATE, this);
   ::curl_easy_setopt(handle, CURLOPT_WRITEDATA, this);
   ::curl_easy_setopt(handle, CURLOPT_WRITEFUNCTION, receive_body);
+  ::curl_easy_setopt(handle, CURLOPT_HEADERDATA, this);
+  ::curl_easy_setopt(handle, CURLOPT_HEADERFUNCTION, receive_header);
   ::curl_easy_setopt(handle, CURLOPT_ERRORBUFFER, error_text_.data());
   ::curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
   ::curl_easy_setopt(handle, CURLOPT_PROTOCOLS_STR, "http,https");
@@ -94,7 +98,7 @@ HttpTransfer& HttpTransfer::find_by_handle(CURL* handle) {
 void HttpTransfer::prepare_request(HttpRequest request, HttpClient::Callback callback) {
   request_ = std::move(request);
   callback_ = std::move(callback);
-  range_size_ = 0;
+  header_size_ = range_size_ = 0;
   is_too_long_ = false;
   error_text_[0] = '\0';
   CURL* const handle = get_handle();
@@ -128,6 +132,10 @@ std::size_t HttpTransfer::receive_body(char* data, std::size_t /*unit_size*/, st
   return transfer.is_too_long_ ? 0 : size;
 }
 
+std::size_t HttpTransfer::receive_header(char* /*data*/, std::size_t /*unit_size*/, std::size_t size, void* self) {
+  return (static_cast<HttpTransfer*>(self)->header_size_ += size) > kMaxHeaderSize ? 0 : size;
+}
+
 bool HttpTransfer::append_body(std::string_view data) {
   const std::span<std::byte> destination = request_.range_destination.subspan(range_size_);
   if (range_size_ > 0 || (!destination.empty() && get_status() == kPartialContent)) {
@@ -148,6 +156,9 @@ bool HttpTransfer::append_body(std::string_view data) {
 Result<HttpResponse> HttpTransfer::make_response(CURLcode code) {
   HttpResponse response{get_status(), std::exchange(body_, {})};
   const std::size_t expected_size = request_.range_destination.size();
+  if (header_size_ > kMaxHeaderSize) {
+    return make_failure("the response's headers exceed {} bytes", kMaxHeaderSize);
+  }
   if (code != CURLE_OK && !is_too_long_) {
     return make_failure("{}",
                         error_text_[0] != '\0' ? error_text_.data() : ::curl_easy_strerror(code));

@@ -35,6 +35,7 @@ class HttpTransfer {
 
  private:
   static std::size_t receive_body(char* data, std::size_t unit_size, std::size_t size, void* self);
+  static std::size_t receive_header(char* data, std::size_t unit_size, std::size_t size, void* self);
   [[nodiscard]] bool append_body(std::string_view data);
   [[nodiscard]] Result<HttpResponse> make_response(CURLcode code);
   [[nodiscard]] int get_status() const;
@@ -44,6 +45,7 @@ class HttpTransfer {
   HttpRequest request_;
   HttpClient::Callback callback_;
   std::string body_;
+  std::size_t header_size_ = 0;
   std::size_t range_size_ = 0;
   bool is_too_long_ = false;
 };

@@ -1,0 +1,196 @@
+// A healthy source beside one that misbehaves, on loopback servers.
+
+#include <arpa/inet.h>
+#include <gmock/gmock.h>
+#include <sys/socket.h>
+
+#include <atomic>
+#include <fstream>
+#include <thread>
+
+#include "platform/file_descriptor.h"
+#include "stamp_source/published_directory.h"
+
+namespace curlew {
+namespace {
+
+using testing::HasSubstr;
+
+/// Calls its handler for each request, on a thread for each connection.
+class ScriptedHttpServer {
+ public:
+  /// `send` returns false once the client has closed the connection.
+  using Sender = std::function<bool(std::string_view)>;
+  using Handler = std::function<void(const std::string& request, const Sender& send)>;
+
+  explicit ScriptedHttpServer(Handler handler) : handler_(std::move(handler)) {
+    sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+    socklen_t size = sizeof address;
+    EXPECT_EQ(::bind(listener_.get(), reinterpret_cast<sockaddr*>(&address), size), 0);
+    EXPECT_EQ(::listen(listener_.get(), SOMAXCONN), 0);
+    ::getsockname(listener_.get(), reinterpret_cast<sockaddr*>(&address), &size);
+    url_ = fmt::format("http://127.0.0.1:{}/", ntohs(address.sin_port));
+    thread_ = std::jthread([this] {
+      std::vector<std::jthread> threads;
+      for (int connection = 0; (connection = ::accept(listener_.get(), nullptr, nullptr)) >= 0;) {
+        ++connection_count_;
+        threads.emplace_back([this, connection] { serve_connection(FileDescriptor(connection)); });
+      }
+    });
+  }
+  /// Waits until the clients have closed their connections.
+  ~ScriptedHttpServer() { ::shutdown(listener_.get(), SHUT_RDWR); }
+
+  [[nodiscard]] const std::string& get_url() const { return url_; }
+  [[nodiscard]] int get_connection_count() const { return connection_count_; }
+
+ private:
+  void serve_connection(const FileDescriptor& connection) const {
+    std::string request;
+    for (char character = 0; ::recv(connection.get(), &character, 1, 0) == 1;) {
+      if ((request += character).ends_with("\r\n\r\n")) {
+        handler_(std::exchange(request, {}), [&connection](std::string_view text) {
+          return ::send(connection.get(), text.data(), text.size(), MSG_NOSIGNAL) >= 0;
+        });
+      }
+    }
+  }
+
+  Handler handler_;
+  FileDescriptor listener_{::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0)};
+  std::string url_;
+  std::atomic<int> connection_count_ = 0;
+  std::jthread thread_;
+};
+
+std::string format_response(int status, std::string_view body, std::string_view headers = "") {
+  return fmt::format("HTTP/1.1 {} X\r\n{}Content-Length: {}\r\n\r\n{}", status, headers, body.size(), body);
+}
+
+class HttpSourceTest : public PublishedDirectory {
+ protected:
+  static constexpr StreamInterval kInterval{kStartNs, kStartNs + kSecondNs};
+  static constexpr std::array<std::size_t, 2> kBothSources{0, 1};
+
+  HttpSourceTest() {
+    ManualWriter writer(get_path("feed.stamps"));
+    writer.write_events({{1, kStartNs + 5'000'000}});
+    writer.finish_series();
+    publish(kStartNs + 2 * kSecondNs);
+    range_ = list_interval(kInterval).ranges.at(0);
+  }
+
+  void serve_file(const std::string& request, const ScriptedHttpServer::Sender& send) const {
+    std::ifstream file(get_path(request.substr(5, request.find(' ', 5) - 5)));
+    const std::string bytes(std::istreambuf_iterator<char>(file), {});
+    if (const std::size_t position = request.find("bytes="); position != std::string::npos) {
+      const std::size_t first = std::stoul(request.substr(position + 6));
+      const std::size_t last = std::stoul(request.substr(request.find('-', position) + 1));
+      send(format_response(206, bytes.substr(first, last - first + 1)));
+    } else {
+      send(format_response(200, bytes));
+    }
+  }
+
+  /// Source 0 has `handler`, and source 1 is healthy.
+  void connect_sources(ScriptedHttpServer::Handler handler) {
+    faulty_server_.emplace(std::move(handler));
+    remote_sources_ = SourceSet::create({faulty_server_->get_url(), healthy_server_.get_url()}, {}).value();
+  }
+
+  // These return the error of source 0, or an empty string.
+  std::string list_both_sources(SourceSet::Deadline deadline = get_distant_deadline()) {
+    const auto listings = remote_sources_->list_sources(kBothSources, kInterval, {}, deadline);
+    EXPECT_THAT(listings[1].value().ranges, testing::ElementsAre(range_));
+    return listings[0] ? "" : listings[0].error().message;
+  }
+
+  std::string fetch_from_both_sources() {
+    const FetchedRanges fetched = remote_sources_->fetch_ranges(
+        std::array<RangeRequest, 2>{{{0, &range_}, {1, &range_}}}, 4096, get_distant_deadline());
+    stamp_format::BlockHeader header;
+    EXPECT_EQ(decode_block_header(fetched.results[1].value(), range_.file.header, range_.begin_offset, header),
+              stamp_format::DecodeStatus::kOk);
+    return fetched.results[0] ? "" : fetched.results[0].error().message;
+  }
+
+  ListedRange range_;
+  std::atomic<bool> is_silent_ = true;
+  ScriptedHttpServer healthy_server_{std::bind_front(&HttpSourceTest::serve_file, this)};
+  std::optional<ScriptedHttpServer> faulty_server_;
+  std::unique_ptr<SourceSet> remote_sources_;
+};
+
+TEST_F(HttpSourceTest, ReusesOneConnection) {
+  connect_sources(std::bind_front(&HttpSourceTest::serve_file, this));
+  for (int round = 0; round < 5; ++round) {
+    EXPECT_EQ(list_both_sources(), "");
+    EXPECT_EQ(fetch_from_both_sources(), "");
+  }
+  EXPECT_EQ(healthy_server_.get_connection_count(), 1);
+}
+
+TEST_F(HttpSourceTest, EndsAnEndlessResponse) {
+  connect_sources([](const std::string& request, const auto& send) {
+    send(fmt::format("HTTP/1.1 {} X\r\n\r\n", request.find("bytes=") != std::string::npos ? 206 : 200));
+    while (send(std::string(4096, 'x'))) {
+    }
+  });
+  EXPECT_THAT(list_both_sources(), HasSubstr("exceeds 1048576 bytes"));
+  EXPECT_THAT(fetch_from_both_sources(), HasSubstr("is not the"));
+}
+
+TEST_F(HttpSourceTest, EndsEndlessHeaders) {
+  connect_sources([](const std::string& /*request*/, const auto& send) {
+    send("HTTP/1.1 200 X\r\n");
+    while (send(fmt::format("Padding: {:4000}\r\n", 0))) {
+    }
+  });
+  EXPECT_THAT(list_both_sources(), HasSubstr("headers"));
+}
+
+TEST_F(HttpSourceTest, RejectsAResponseThatIgnoresTheRange) {
+  connect_sources([this](const std::string& /*request*/, const auto& send) {
+    send(format_response(200, std::string(range_.get_size(), 'x')));
+  });
+  EXPECT_THAT(list_both_sources(), HasSubstr("not an index"));
+  EXPECT_THAT(fetch_from_both_sources(), HasSubstr("status 200"));
+}
+
+TEST_F(HttpSourceTest, DoesNotFollowARedirectToAnotherSource) {
+  connect_sources([this](const std::string& request, const auto& send) {
+    const std::string path = request.substr(5, request.find(' ', 5) - 5);
+    send(format_response(302, "", fmt::format("Location: {}{}\r\n", healthy_server_.get_url(), path)));
+  });
+  EXPECT_THAT(list_both_sources(), HasSubstr("status 302"));
+  EXPECT_THAT(fetch_from_both_sources(), HasSubstr("status 302"));
+}
+
+TEST_F(HttpSourceTest, SilentSourceDelaysOneCallAndReturnsByItself) {
+  connect_sources([this](const std::string& request, const auto& send) {
+    is_silent_.wait(true);
+    serve_file(request, send);
+  });
+  const auto listings = remote_sources_->list_sources(std::span(kBothSources).first(1), kInterval, {},
+      std::chrono::steady_clock::now() + std::chrono::milliseconds{100});
+  EXPECT_THAT(listings[0].error().message, HasSubstr("the request timed out"));
+  EXPECT_THAT(list_both_sources(), HasSubstr("has not answered"));
+  EXPECT_THAT(fetch_from_both_sources(), HasSubstr("has not answered"));
+  is_silent_ = false;
+  is_silent_.notify_all();
+  for (const auto deadline = get_distant_deadline(); !list_both_sources().empty();) {
+    ASSERT_LT(std::chrono::steady_clock::now(), deadline);
+  }
+}
+
+TEST(SourceLocationTest, RefusesUnsafeUrlsWithoutQuotingThem) {
+  const TemporaryDirectory directory;
+  for (const std::string url : {"https://user:secret@host/", "ftp://secret/", "https://host/?secret", "https://secret:port/"}) {
+    EXPECT_THAT(SourceSet::create({url}, {}).error().message, testing::Not(HasSubstr("secret"))) << url;
+  }
+  const HttpCredentials credentials{.password_path = directory.write_file("password", "user:secret\n")};
+  EXPECT_THAT(SourceSet::create({"http://host/"}, {credentials}).error().message, HasSubstr("needs an https URL"));
+}
+
+}  // namespace
+}  // namespace curlew
