@@ -28,7 +28,8 @@ class PendingResults {
   SteadyTime extend_deadline() {
     const std::scoped_lock lock(mutex_);
     const SteadyTime now = std::chrono::steady_clock::now();
-    deadline_ += std::min(now - std::exchange(last_start_time_, now), SteadyTime::max() - deadline_);
+    deadline_ +=
+        std::min(now - std::exchange(last_start_time_, now), SteadyTime::max() - deadline_);
     return deadline_;
   }
 
@@ -129,8 +130,7 @@ class ConcurrentSourceSet final : public SourceSet {
             HttpClient::create(options.credentials, kMaxActiveRequestCount, connection_count));
       }
       source_clients_.push_back(clients_[url_count++ % thread_count].get());
-      sources_.emplace_back(make_http_reader(*source_clients_.back(), location),
-                            limits_);
+      sources_.emplace_back(make_http_reader(*source_clients_.back(), location), limits_);
     }
     return {};
   }

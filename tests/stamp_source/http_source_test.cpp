@@ -64,7 +64,8 @@ class ScriptedHttpServer {
 };
 
 std::string format_response(int status, std::string_view body, std::string_view headers = "") {
-  return fmt::format("HTTP/1.1 {} X\r\n{}Content-Length: {}\r\n\r\n{}", status, headers, body.size(), body);
+  return fmt::format("HTTP/1.1 {} X\r\n{}Content-Length: {}\r\n\r\n{}", status, headers,
+                     body.size(), body);
 }
 
 class HttpSourceTest : public PublishedDirectory {
@@ -95,7 +96,8 @@ class HttpSourceTest : public PublishedDirectory {
   /// Source 0 has `handler`, and source 1 is healthy.
   void connect_sources(ScriptedHttpServer::Handler handler) {
     faulty_server_.emplace(std::move(handler));
-    remote_sources_ = SourceSet::create({faulty_server_->get_url(), healthy_server_.get_url()}, {}).value();
+    remote_sources_ =
+        SourceSet::create({faulty_server_->get_url(), healthy_server_.get_url()}, {}).value();
   }
 
   // These return the error of source 0, or an empty string.
@@ -109,7 +111,8 @@ class HttpSourceTest : public PublishedDirectory {
     const FetchedRanges fetched = remote_sources_->fetch_ranges(
         std::array<RangeRequest, 2>{{{0, &range_}, {1, &range_}}}, 4096, get_distant_deadline());
     stamp_format::BlockHeader header;
-    EXPECT_EQ(decode_block_header(fetched.results[1].value(), range_.file.header, range_.begin_offset, header),
+    EXPECT_EQ(decode_block_header(fetched.results[1].value(), range_.file.header,
+                                  range_.begin_offset, header),
               stamp_format::DecodeStatus::kOk);
     return fetched.results[0] ? "" : fetched.results[0].error().message;
   }
@@ -122,7 +125,7 @@ class HttpSourceTest : public PublishedDirectory {
 };
 
 TEST_F(HttpSourceTest, ReusesOneConnection) {
-  connect_sources(std::bind_front(&HttpSourceTest::serve_file, this));
+  connect_sources([this](const auto&... arguments) { serve_file(arguments...); });
   for (int round = 0; round < 5; ++round) {
     EXPECT_EQ(list_both_sources(), "");
     EXPECT_EQ(fetch_from_both_sources(), "");
@@ -132,7 +135,8 @@ TEST_F(HttpSourceTest, ReusesOneConnection) {
 
 TEST_F(HttpSourceTest, EndsAnEndlessResponse) {
   connect_sources([](const std::string& request, const auto& send) {
-    send(fmt::format("HTTP/1.1 {} X\r\n\r\n", request.find("bytes=") != std::string::npos ? 206 : 200));
+    send(fmt::format("HTTP/1.1 {} X\r\n\r\n",
+                     request.find("bytes=") != std::string::npos ? 206 : 200));
     while (send(std::string(4096, 'x'))) {
     }
   });
@@ -160,7 +164,8 @@ TEST_F(HttpSourceTest, RejectsAResponseThatIgnoresTheRange) {
 TEST_F(HttpSourceTest, DoesNotFollowARedirectToAnotherSource) {
   connect_sources([this](const std::string& request, const auto& send) {
     const std::string path = request.substr(5, request.find(' ', 5) - 5);
-    send(format_response(302, "", fmt::format("Location: {}{}\r\n", healthy_server_.get_url(), path)));
+    send(format_response(302, "",
+                         fmt::format("Location: {}{}\r\n", healthy_server_.get_url(), path)));
   });
   EXPECT_THAT(list_both_sources(), HasSubstr("status 302"));
   EXPECT_THAT(fetch_from_both_sources(), HasSubstr("status 302"));
@@ -171,7 +176,8 @@ TEST_F(HttpSourceTest, SilentSourceDelaysOneCallAndReturnsByItself) {
     is_silent_.wait(true);
     serve_file(request, send);
   });
-  const auto listings = remote_sources_->list_sources(std::span(kBothSources).first(1), kInterval, {},
+  const auto listings = remote_sources_->list_sources(
+      std::span(kBothSources).first(1), kInterval, {},
       std::chrono::steady_clock::now() + std::chrono::milliseconds{100});
   EXPECT_THAT(listings[0].error().message, HasSubstr("the request timed out"));
   EXPECT_THAT(list_both_sources(), HasSubstr("has not answered"));
@@ -185,11 +191,15 @@ TEST_F(HttpSourceTest, SilentSourceDelaysOneCallAndReturnsByItself) {
 
 TEST(SourceLocationTest, RefusesUnsafeUrlsWithoutQuotingThem) {
   const TemporaryDirectory directory;
-  for (const std::string url : {"https://user:secret@host/", "ftp://secret/", "https://host/?secret", "https://secret:port/"}) {
-    EXPECT_THAT(SourceSet::create({url}, {}).error().message, testing::Not(HasSubstr("secret"))) << url;
+  for (const std::string url : {"https://user:secret@host/", "ftp://secret/",
+                                "https://host/?secret", "https://secret:port/"}) {
+    EXPECT_THAT(SourceSet::create({url}, {}).error().message, testing::Not(HasSubstr("secret")))
+        << url;
   }
-  const HttpCredentials credentials{.password_path = directory.write_file("password", "user:secret\n")};
-  EXPECT_THAT(SourceSet::create({"http://host/"}, {credentials}).error().message, HasSubstr("needs an https URL"));
+  const HttpCredentials credentials{.password_path =
+                                        directory.write_file("password", "user:secret\n")};
+  EXPECT_THAT(SourceSet::create({"http://host/"}, {credentials}).error().message,
+              HasSubstr("needs an https URL"));
 }
 
 }  // namespace

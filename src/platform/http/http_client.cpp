@@ -17,7 +17,8 @@ namespace {
 
 using std::chrono::steady_clock;
 
-/// A request no longer counts as active once the thread has been idle for this long since its start.
+/// A request no longer counts as active once the thread has been idle for this long since its
+/// start.
 constexpr std::chrono::milliseconds kMaxActiveDuration{20};
 constexpr std::chrono::milliseconds kDeadlineCheckInterval{10};
 

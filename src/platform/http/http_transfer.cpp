@@ -132,7 +132,8 @@ std::size_t HttpTransfer::receive_body(char* data, std::size_t /*unit_size*/, st
   return transfer.is_too_long_ ? 0 : size;
 }
 
-std::size_t HttpTransfer::receive_header(char* /*data*/, std::size_t /*unit_size*/, std::size_t size, void* self) {
+std::size_t HttpTransfer::receive_header(char* /*data*/, std::size_t /*unit_size*/,
+                                         std::size_t size, void* self) {
   return (static_cast<HttpTransfer*>(self)->header_size_ += size) > kMaxHeaderSize ? 0 : size;
 }
 

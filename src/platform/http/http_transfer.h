@@ -35,7 +35,8 @@ class HttpTransfer {
 
  private:
   static std::size_t receive_body(char* data, std::size_t unit_size, std::size_t size, void* self);
-  static std::size_t receive_header(char* data, std::size_t unit_size, std::size_t size, void* self);
+  static std::size_t receive_header(char* data, std::size_t unit_size, std::size_t size,
+                                    void* self);
   [[nodiscard]] bool append_body(std::string_view data);
   [[nodiscard]] Result<HttpResponse> make_response(CURLcode code);
   [[nodiscard]] int get_status() const;
