@@ -2,6 +2,7 @@
 
 from curlew._clock import Clock, Reading, Stamp, Status
 from curlew._stamp_writer import StampWriter
+from curlew._stream import StreamBatch, StreamError, StreamSlice, follow_stream
 from curlew._system_time import StampBatch, SystemTimeConverter
 
 __all__ = [
@@ -11,5 +12,9 @@ __all__ = [
     "StampBatch",
     "StampWriter",
     "Status",
+    "StreamBatch",
+    "StreamError",
+    "StreamSlice",
     "SystemTimeConverter",
+    "follow_stream",
 ]

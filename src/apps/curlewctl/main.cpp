@@ -20,6 +20,9 @@ void define_program(Command& program) {
   add_fleet_command(program, options);
   add_merge_command(program, options);
   add_publish_command(program, options);
+  add_stream_command(program);
+  add_follow_command(program, options);
+  add_list_merged_command(program, options);
   add_replay_command(program);
   add_audit_command(program, options);
   add_restamp_command(program);

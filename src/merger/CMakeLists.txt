@@ -1,0 +1,1 @@
+curlew_add_library(curlew_merger curlew_metrics curlew_stamp_source curlew_stream)

@@ -1,0 +1,170 @@
+#include "merger/block_buffer.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "common/checksum.h"
+
+namespace curlew {
+namespace {
+
+/// The most that one file gets in a batch, so that one source's backlog cannot crowd out the
+/// others.
+constexpr std::uint64_t kMaxFileBatchSize = 16 << 20;
+
+stamp_format::DecodeStatus check_block(stamp_format::Bytes bytes,
+                                       const stamp_format::FileHeader& file, std::uint64_t offset,
+                                       stamp_format::BlockHeader& header) {
+  using stamp_format::DecodeStatus;
+  if (const DecodeStatus status = decode_block_header(bytes, file, offset, header);
+      status != DecodeStatus::kOk) {
+    return status;
+  }
+  if (header.get_block_size() > bytes.size()) {
+    return DecodeStatus::kTruncated;
+  }
+  const ByteView payload{reinterpret_cast<const std::uint8_t*>(bytes.data()) + sizeof header,
+                         header.payload_size};
+  return compute_crc32(payload) == header.payload_checksum ? DecodeStatus::kOk
+                                                           : DecodeStatus::kPayloadChecksumMismatch;
+}
+
+bool is_unfinished(const NewBlocks& blocks) {
+  return blocks.error.empty() && blocks.end_offset < blocks.ranges.back().end_offset;
+}
+
+}  // namespace
+
+SourceSet::Deadline get_source_deadline(Duration timeout, std::size_t request_count,
+                                        std::uint64_t byte_count) {
+  constexpr Duration kRequestTime = std::chrono::microseconds{250};
+  constexpr Duration kByteTime{10};
+  return std::chrono::steady_clock::now() + timeout + request_count * kRequestTime +
+         byte_count * kByteTime;
+}
+
+std::deque<BlockBuffer::PieceRequest> BlockBuffer::select_batch(
+    std::span<const NewBlocks> blocks) const {
+  std::deque<PieceRequest> batch;
+  std::uint64_t free_size = std::max(max_memory_size_, stamp_format::kMaxBlockSize);
+  for (std::size_t index = 0; index < blocks.size(); ++index) {
+    std::uint64_t quota = std::min(free_size, kMaxFileBatchSize);
+    for (const ListedRange& range : blocks[index].ranges) {
+      const std::uint64_t offset = std::max(range.begin_offset, blocks[index].end_offset);
+      if (!is_unfinished(blocks[index]) || offset >= range.end_offset) {
+        continue;
+      }
+      const bool is_cut = range.end_offset - offset > quota;
+      if (is_cut && quota < stamp_format::kMaxBlockSize) {
+        break;
+      }
+      const std::uint64_t size = std::min(range.end_offset - offset, quota);
+      batch.push_back({index, {range.file, offset, offset + size}, is_cut});
+      quota -= size;
+      free_size -= size;
+      if (is_cut) {
+        break;
+      }
+    }
+  }
+  return batch;
+}
+
+Result<> BlockBuffer::fetch_blocks(std::span<NewBlocks> blocks) {
+  files_.resize(blocks.size());
+  for (auto batch = select_batch(blocks); !batch.empty(); batch = select_batch(blocks)) {
+    std::vector<RangeRequest> requests;
+    std::uint64_t byte_count = 0;
+    for (const PieceRequest& request : batch) {
+      requests.push_back({blocks[request.file_index].source_index, &request.range});
+      byte_count += request.range.get_size();
+    }
+    const auto deadline = get_source_deadline(timeout_, requests.size(), byte_count);
+    FetchedRanges fetched = sources_.fetch_ranges(requests, byte_count, deadline);
+    const bool has_timed_out = std::chrono::steady_clock::now() >= deadline;
+    // The first batch stays in memory, so two are in memory at most.
+    const bool stays_in_memory = storage_ == nullptr;
+    for (std::size_t index = 0; index < batch.size(); ++index) {
+      NewBlocks& file_blocks = blocks[batch[index].file_index];
+      if (!file_blocks.error.empty()) {
+        continue;
+      }
+      if (const auto& bytes = fetched.results[index]) {
+        CURLEW_RETURN_IF_ERROR(add_piece(batch[index], *bytes, stays_in_memory, file_blocks));
+      } else {
+        file_blocks.error = bytes.error().message;
+        file_blocks.has_timed_out = has_timed_out;
+      }
+    }
+    if (stays_in_memory) {
+      storage_ = std::move(fetched.storage);
+    }
+  }
+  return {};
+}
+
+Result<> BlockBuffer::add_piece(const PieceRequest& request, std::span<const std::byte> bytes,
+                                bool stays_in_memory, NewBlocks& blocks) {
+  File& file = files_[request.file_index];
+  const ListedRange& range = request.range;
+  std::size_t size = 0;
+  while (size < bytes.size()) {
+    stamp_format::BlockHeader header;
+    const auto status =
+        check_block(bytes.subspan(size), range.file.header, range.begin_offset + size, header);
+    if (status != stamp_format::DecodeStatus::kOk) {
+      if (status != stamp_format::DecodeStatus::kTruncated || !request.is_cut) {
+        blocks.error = fmt::format("{}: the block at offset {} {}", range.file.name,
+                                   range.begin_offset + size, describe_status(status));
+      }
+      break;
+    }
+    file.last_header = header;
+    size += header.get_block_size();
+  }
+  if (size == 0) {
+    return {};
+  }
+  Piece piece{range.begin_offset, range.begin_offset + size, bytes.data()};
+  if (!stays_in_memory) {
+    if (!spill_file_) {
+      CURLEW_ASSIGN_OR_RETURN(TemporaryData created, store_.create_temporary_data());
+      spill_file_.emplace(std::move(created));
+    }
+    piece.bytes = nullptr;
+    piece.spill_offset = spill_file_->get_data().size;
+    CURLEW_RETURN_IF_ERROR(spill_file_->append_bytes(bytes.first(size)));
+  }
+  file.pieces.push_back(piece);
+  blocks.end_offset = piece.end_offset;
+  return {};
+}
+
+void BlockBuffer::describe_input(std::size_t index, SliceInput& input) const {
+  const File& file = files_[index];
+  for (const Piece& piece : file.pieces) {
+    input.ranges.push_back({piece.begin_offset, piece.end_offset});
+  }
+  input.last_header = file.last_header;
+  input.read_range = [this, &file](std::uint64_t offset, std::span<std::byte> bytes) {
+    return read_range(file, offset, bytes);
+  };
+}
+
+Result<> BlockBuffer::read_range(const File& file, std::uint64_t offset,
+                                 std::span<std::byte> bytes) const {
+  const auto piece = std::ranges::upper_bound(file.pieces, offset, {}, &Piece::end_offset);
+  if (piece == file.pieces.end() || offset < piece->begin_offset ||
+      bytes.size() > piece->end_offset - offset) {
+    return make_failure("{} bytes at offset {} were not retrieved", bytes.size(), offset);
+  }
+  if (piece->bytes == nullptr) {
+    return read_exactly(spill_file_->get_descriptor(),
+                        piece->spill_offset + offset - piece->begin_offset, bytes,
+                        spill_file_->get_path());
+  }
+  std::memcpy(bytes.data(), piece->bytes + (offset - piece->begin_offset), bytes.size());
+  return {};
+}
+
+}  // namespace curlew

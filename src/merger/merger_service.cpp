@@ -1,0 +1,357 @@
+#include "merger/merger_service.h"
+
+#include <condition_variable>
+#include <set>
+#include <thread>
+
+#include "common/duration_text.h"
+#include "common/system_clock.h"
+#include "common/time_text.h"
+#include "merger/block_buffer.h"
+#include "merger/merger_metrics.h"
+#include "merger/slice_builder.h"
+
+namespace curlew {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr Duration kDefaultSliceLength = milliseconds{500};
+/// A writer's watermark lags by up to its sync interval, its delay and the publisher's interval.
+constexpr Duration kExpectedWatermarkLag = milliseconds{650};
+/// One job merges while the others retrieve blocks, wait for a source or sync.
+constexpr std::size_t kJobCount = 4;
+constexpr milliseconds kTickInterval{10};
+constexpr milliseconds kPeerPollInterval{100};
+constexpr milliseconds kHeartbeatInterval{200};
+constexpr std::chrono::seconds kRetentionInterval{10};
+
+std::int64_t read_time_ns() { return read_system_clock().time_since_epoch().count(); }
+
+class ThreadedMerger final : public MergerService {
+ public:
+  ThreadedMerger(MergerOptions options, SliceStore store)
+      : options_(std::move(options)), store_(std::move(store)) {}
+
+  ~ThreadedMerger() override {
+    {
+      const std::scoped_lock lock(mutex_);
+      is_stopping_ = true;
+    }
+    job_condition_.notify_all();
+    timer_condition_.notify_all();
+    threads_.clear();
+  }
+
+  Result<> start_threads() {
+    std::vector<std::string> locations;
+    for (const StreamSource& source : options_.sources) {
+      locations.push_back(source.location);
+    }
+    CURLEW_ASSIGN_OR_RETURN(
+        source_set_,
+        SourceSet::create(locations, {.credentials = options_.credentials,
+                                      .thread_count = options_.thread_count,
+                                      .max_cache_size = options_.max_memory_size / 8}));
+    CURLEW_ASSIGN_OR_RETURN(peers_, MergerSet::create(options_.merger_locations,
+                                                      options_.credentials, options_.merger_index));
+    CURLEW_RETURN_IF_ERROR(settle_settings(peers_->fetch_statuses(std::nullopt)));
+    create_scheduler();
+    CURLEW_RETURN_IF_ERROR(poll_peers());
+    CURLEW_RETURN_IF_ERROR(advance_time());
+    CURLEW_RETURN_IF_ERROR(publish_status());
+    start_timer(kTickInterval, &ThreadedMerger::advance_time);
+    start_timer(kPeerPollInterval, &ThreadedMerger::poll_peers);
+    start_timer(kPeerPollInterval, &ThreadedMerger::poll_sources);
+    start_timer(kHeartbeatInterval, &ThreadedMerger::publish_status);
+    start_timer(kRetentionInterval, &ThreadedMerger::apply_retention);
+    for (std::size_t index = 0; index < kJobCount; ++index) {
+      threads_.emplace_back([this] { run_jobs(); });
+    }
+    return {};
+  }
+
+  Result<bool> check_finished() override {
+    {
+      const std::scoped_lock lock(mutex_);
+      CURLEW_RETURN_IF_ERROR(result_);
+      if (!scheduler_->is_finished()) {
+        return false;
+      }
+    }
+    CURLEW_RETURN_IF_ERROR(publish_status());
+    return true;
+  }
+
+  void add_metrics(MetricList& list) override {
+    const std::scoped_lock lock(mutex_);
+    add_merger_metrics(*scheduler_, counters_, options_.sources, read_time_ns(), list);
+  }
+
+ private:
+  /// Takes what the options leave open from the output directory, or else from the peers.
+  Result<> settle_settings(const std::vector<MergerSet::Status>& statuses) {
+    CURLEW_ASSIGN_OR_RETURN(const auto stored, store_.read_settings());
+    const auto peer = std::ranges::find(statuses, true, &MergerSet::Status::has_value);
+    const SliceGrid default_grid = stored ? stored->grid
+                                   : peer != statuses.end()
+                                       ? (*peer)->grid
+                                       : SliceGrid{kDefaultSliceLength.count()};
+    settings_.grid =
+        options_.slice_length ? SliceGrid{options_.slice_length->count()} : default_grid;
+    settings_.sources = options_.sources;
+    settings_.first_slice = settings_.grid.get_slice_index(options_.from_ns.value_or(
+        stored ? stored->grid.get_interval(stored->first_slice).begin_ns : read_time_ns()));
+    if (stored) {
+      CURLEW_RETURN_IF_ERROR(check_settings_change(*stored, settings_));
+      settings_.first_slice = std::min(settings_.first_slice, stored->first_slice);
+    } else if (peer != statuses.end() && default_grid != settings_.grid) {
+      return make_input_error("--slice-length is {}, but merger {} has slices of {}",
+                              format_duration(Duration{settings_.grid.length_ns}),
+                              peer - statuses.begin(),
+                              format_duration(Duration{default_grid.length_ns}));
+    }
+    return store_.write_settings(settings_);
+  }
+
+  void create_scheduler() {
+    const auto status = read_stream_record<MergerStatus>(store_.get_directory() / kStatusFileName);
+    scheduler_.emplace(
+        SchedulerOptions{
+            .grid = settings_.grid,
+            .slices = {settings_.first_slice,
+                       settings_.grid.get_slices({0, options_.to_ns.value_or(kStreamLimit)}).end},
+            .merger_index = options_.merger_index,
+            .merger_count = static_cast<std::uint32_t>(options_.merger_locations.size()),
+            .copy_count = options_.copy_count,
+            .run_id = draw_random_id(),
+            .start_delay_ns = std::min(kExpectedWatermarkLag, options_.seal_timeout).count(),
+            .takeover_timeout_ns = options_.takeover_timeout.count(),
+            .retention_ns = options_.retention.value_or(Duration{kStreamLimit}).count(),
+            .max_background_job_count = kJobCount / 2,
+            .resumed_slice = status && *status ? (*status)->next_slice : 0},
+        options_.sources.size());
+    context_ = {.sources = options_.sources,
+                .grid = settings_.grid,
+                .merger_index = options_.merger_index,
+                .store = &store_,
+                .peers = peers_.get(),
+                .source_set = source_set_.get(),
+                .seal_timeout = options_.seal_timeout,
+                .source_timeout = options_.source_timeout,
+                .max_job_memory_size = options_.max_memory_size / 4 * 3 / kJobCount,
+                .thread_count = static_cast<int>(options_.thread_count),
+                .run_merge = std::bind_front(&ThreadedMerger::run_merge, this),
+                .observe_listings = std::bind_front(&ThreadedMerger::observe_listings, this)};
+  }
+
+  void start_timer(milliseconds interval, Result<> (ThreadedMerger::*action)()) {
+    threads_.emplace_back([this, interval, action] {
+      std::unique_lock lock(mutex_);
+      while (!timer_condition_.wait_for(lock, interval, [this] { return is_stopping_; })) {
+        lock.unlock();
+        const Result<> result = (this->*action)();
+        lock.lock();
+        stop_on_error(result);
+      }
+    });
+  }
+
+  /// The peers then take over. Requires `mutex_`.
+  void stop_on_error(const auto& result) {
+    if (!result && result_) {
+      result_ = tl::unexpected(result.error());
+      is_stopping_ = true;
+    }
+  }
+
+  /// Logs a change of a condition. An empty `problem` means that there is none. Requires `mutex_`.
+  void report_condition(const std::string& subject, const std::string& problem) {
+    if (problem.empty() ? failing_subjects_.erase(subject) != 0
+                        : failing_subjects_.insert(subject).second) {
+      options_.log_message(fmt::format("{}: {}", subject, problem.empty() ? "recovered" : problem));
+    }
+  }
+
+  Result<> advance_time() {
+    const std::scoped_lock lock(mutex_);
+    scheduler_->advance_time(read_time_ns());
+    job_condition_.notify_one();
+    return {};
+  }
+
+  Result<> poll_peers() {
+    const std::vector<MergerSet::Status> statuses = peers_->poll_statuses(settings_.grid);
+    const std::scoped_lock lock(mutex_);
+    for (std::size_t index = 0; index < statuses.size(); ++index) {
+      if (index == options_.merger_index) {
+        continue;
+      }
+      const MergerSet::Status& status = statuses[index];
+      scheduler_->observe_peer(index, status ? &*status : nullptr);
+      report_condition(fmt::format("merger {}", index),
+                       !status ? status.error().message
+                       : !scheduler_->is_compatible(index, *status)
+                           ? fmt::format("it runs as merger {} of {}, so its slices are taken over",
+                                         status->merger_index, status->merger_count)
+                       : !scheduler_->is_available(index)
+                           ? "it has stopped or lost its sources, so its slices are taken over"
+                           : "");
+    }
+    return {};
+  }
+
+  Result<> poll_sources() {
+    std::unique_lock lock(mutex_);
+    const std::vector<std::size_t> indexes = scheduler_->list_sources_to_poll();
+    lock.unlock();
+    observe_listings(indexes, source_set_->list_sources(
+                                  indexes, {}, Duration{},
+                                  get_source_deadline(options_.source_timeout, indexes.size(), 0)));
+    return {};
+  }
+
+  void observe_listings(std::span<const std::size_t> indexes,
+                        std::span<const Result<SourceListing>> listings) {
+    const std::scoped_lock lock(mutex_);
+    for (std::size_t position = 0; position < indexes.size(); ++position) {
+      const Result<SourceListing>& listing = listings[position];
+      const std::size_t index = indexes[position];
+      if (!listing || !scheduler_->get_sources()[index].is_reachable) {
+        report_condition("source " + options_.sources[index].name,
+                         listing ? "" : listing.error().message);
+      }
+      scheduler_->observe_source(index, listing ? &*listing : nullptr);
+    }
+  }
+
+  Result<> publish_status() {
+    const std::scoped_lock status_lock(status_mutex_);
+    std::unique_lock lock(mutex_);
+    const MergerStatus status = scheduler_->update_status();
+    lock.unlock();
+    if (status.first_slice < settings_.first_slice) {
+      settings_.first_slice = status.first_slice;
+      CURLEW_RETURN_IF_ERROR(store_.write_settings(settings_));
+    }
+    return store_.write_status(status);
+  }
+
+  Result<> apply_retention() {
+    std::unique_lock lock(mutex_);
+    const std::int64_t first_slice = scheduler_->get_oldest_used_slice();
+    lock.unlock();
+    if (!options_.retention) {
+      return {};
+    }
+    // A longer retention must not make a later run take the removed slices for lost.
+    if (const std::scoped_lock status_lock(status_mutex_); first_slice > settings_.first_slice) {
+      settings_.first_slice = first_slice;
+      CURLEW_RETURN_IF_ERROR(store_.write_settings(settings_));
+    }
+    return store_.remove_expired_slices(first_slice);
+  }
+
+  /// One merge runs at a time, on all threads. New slices go first, and then older ones.
+  void run_merge(const SliceJob& job, const std::function<void()>& merge) {
+    const std::pair ticket{job.kind, job.slice_index};
+    std::unique_lock lock(mutex_);
+    waiting_merges_.insert(ticket);
+    merge_condition_.wait(lock, [&] { return !is_merging_ && *waiting_merges_.begin() == ticket; });
+    waiting_merges_.erase(ticket);
+    is_merging_ = true;
+    lock.unlock();
+    const auto start_time = std::chrono::steady_clock::now();
+    merge();
+    lock.lock();
+    counters_.merge_time += std::chrono::steady_clock::now() - start_time;
+    is_merging_ = false;
+    merge_condition_.notify_all();
+  }
+
+  void run_jobs() {
+    std::unique_lock lock(mutex_);
+    while (!is_stopping_) {
+      const std::optional<SliceJob> job = scheduler_->start_job();
+      if (!job) {
+        job_condition_.wait(lock);
+        continue;
+      }
+      lock.unlock();
+      const Result<SliceOutcome> outcome = [&] {
+        SliceBuilder builder(context_, *job);
+        return update_slice(*job, options_.sources, builder);
+      }();
+      lock.lock();
+      stop_on_error(outcome);
+      if (outcome) {
+        scheduler_->finish_job(*job, *outcome);
+        report_outcome(*job, *outcome);
+      }
+      if (outcome && outcome->stored_manifest) {
+        lock.unlock();
+        const Result<> result = publish_status();
+        lock.lock();
+        stop_on_error(result);
+      }
+    }
+  }
+
+  void report_outcome(const SliceJob& job, const SliceOutcome& outcome) {
+    counters_.add_outcome(job, outcome);
+    for (const std::string& warning : outcome.warnings) {
+      options_.log_message(fmt::format(
+          "slice from {}: {}", format_time(UnixTime{Duration{job.interval.begin_ns}}), warning));
+    }
+    for (const SourceOutcome& source : outcome.sources) {
+      const auto& progress = scheduler_->get_sources()[source.source_index];
+      const bool has_recovered = !failing_subjects_.empty() && progress.waiting_slices.is_empty() &&
+                                 progress.retry_delay_ns == 0;
+      if (source.was_contacted && progress.is_reachable &&
+          (!source.error.empty() || has_recovered)) {
+        report_condition("blocks of source " + options_.sources[source.source_index].name,
+                         source.error);
+      }
+    }
+  }
+
+  const MergerOptions options_;
+  const SliceStore store_;
+  std::unique_ptr<SourceSet> source_set_;
+  std::unique_ptr<MergerSet> peers_;
+  BuilderContext context_;
+
+  std::mutex status_mutex_;  ///< Guards the status file and `settings_`. Precedes `mutex_`.
+  StreamSettings settings_;
+
+  std::mutex mutex_;  ///< Guards the members below.
+  std::condition_variable job_condition_;
+  std::condition_variable timer_condition_;
+  std::condition_variable merge_condition_;
+  std::optional<SliceScheduler> scheduler_;
+  std::set<std::pair<JobKind, std::int64_t>> waiting_merges_;
+  bool is_merging_ = false;
+  bool is_stopping_ = false;
+  Result<> result_;
+  MergerCounters counters_;
+  std::set<std::string> failing_subjects_;
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<MergerService>> MergerService::start_merger(MergerOptions options) {
+  if (options.merger_locations.empty()) {
+    options.merger_locations.push_back(options.output_directory);
+  }
+  if (options.merger_index >= options.merger_locations.size()) {
+    return make_input_error("--index must be below the number of --merger options, got {} and {}",
+                            options.merger_index, options.merger_locations.size());
+  }
+  CURLEW_ASSIGN_OR_RETURN(SliceStore store, SliceStore::open_directory(options.output_directory));
+  auto merger = std::make_unique<ThreadedMerger>(std::move(options), std::move(store));
+  CURLEW_RETURN_IF_ERROR(merger->start_threads());
+  return merger;
+}
+
+}  // namespace curlew

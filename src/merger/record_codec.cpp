@@ -1,0 +1,155 @@
+#include "merger/record_codec.h"
+
+#include <zstd.h>
+
+#include <algorithm>
+#include <stdexcept>
+
+#include "common/checksum.h"
+#include "common/field_codec.h"
+
+namespace curlew {
+
+// Argument-dependent lookup finds these through the format's namespace.
+namespace stream_record {
+
+constexpr std::uint32_t kVersion = 1;
+
+struct Format : FixedWidthFormat {
+  using ElementCount = std::uint32_t;
+  static bool is_defined(SourceState state) { return state <= SourceState::kComplete; }
+};
+
+void visit_fields(MaybeConst<StreamInterval> auto& interval, auto& visitor) {
+  visitor(interval.begin_ns, interval.end_ns);
+}
+
+void visit_fields(MaybeConst<MergedFile> auto& file, auto& visitor) {
+  visitor(file.id.writer_id, file.id.file_index, file.name, file.begin_offset, file.end_offset,
+          file.event_count);
+}
+
+void visit_fields(MaybeConst<MergedSource> auto& source, auto& visitor) {
+  visitor(source.name, source.state, source.version.index_id, source.version.late_change_count,
+          source.files, source.unfinished_file_names);
+}
+
+void visit_fields(MaybeConst<SliceManifest> auto& manifest, auto& visitor) {
+  auto& totals = manifest.data.totals;
+  visitor(manifest.interval, manifest.revision, manifest.data.id, manifest.data.size,
+          manifest.data.checksum, totals.event_count, totals.uncertain_count,
+          totals.unsynchronized_count, totals.estimated_count, totals.max_earliest_distance_ns,
+          totals.max_latest_distance_ns, manifest.sources);
+}
+
+void visit_fields(MaybeConst<SliceChange> auto& change, auto& visitor) {
+  visitor(change.number, change.slices.begin, change.slices.end);
+}
+
+void visit_fields(MaybeConst<MergerStatus> auto& status, auto& visitor) {
+  visitor(status.grid.length_ns, status.merger_index, status.merger_count, status.run_id,
+          status.heartbeat_count, status.first_slice, status.next_slice,
+          status.reachable_source_count, status.is_finished, status.changes);
+}
+
+void visit_fields(MaybeConst<StreamSource> auto& source, auto& visitor) {
+  visitor(source.name, source.lifetime);
+}
+
+void visit_fields(MaybeConst<StreamSettings> auto& settings, auto& visitor) {
+  visitor(settings.grid.length_ns, settings.first_slice, settings.sources);
+}
+
+bool is_strictly_sorted(const auto& values, auto projection) {
+  return std::ranges::adjacent_find(values, std::greater_equal{}, projection) == values.end();
+}
+
+bool is_valid_slice(SliceGrid grid, std::int64_t slice_index) {
+  return grid.length_ns > 0 && grid.length_ns <= kStreamLimit && slice_index >= 0 &&
+         slice_index <= grid.get_slice_index(kStreamLimit);
+}
+
+bool is_valid(const SliceManifest& manifest) {
+  return is_strictly_sorted(manifest.sources, &MergedSource::name) &&
+         std::ranges::all_of(manifest.sources, [](const MergedSource& source) {
+           return is_strictly_sorted(source.files, &MergedFile::id) &&
+                  is_strictly_sorted(source.unfinished_file_names, std::identity{}) &&
+                  std::ranges::all_of(source.files, [](const MergedFile& file) {
+                    return file.begin_offset < file.end_offset;
+                  });
+         });
+}
+
+bool is_valid(const MergerStatus& status) {
+  return is_valid_slice(status.grid, status.first_slice) &&
+         is_valid_slice(status.grid, status.next_slice);
+}
+
+bool is_valid(const StreamSettings& settings) {
+  return is_valid_slice(settings.grid, settings.first_slice) &&
+         is_strictly_sorted(settings.sources, &StreamSource::name);
+}
+
+template <typename Record>
+constexpr std::string_view kMagic = std::same_as<Record, SliceManifest>  ? "\211CURLEWM"
+                                    : std::same_as<Record, MergerStatus> ? "\211CURLEWU"
+                                                                         : "\211CURLEWG";
+
+}  // namespace stream_record
+
+template <typename Record>
+Bytes encode_stream_record(const Record& record) {
+  Bytes fields;
+  ByteWriter field_writer(fields);
+  FieldEncoder<stream_record::Format>{field_writer}(record);
+  Bytes frame(ZSTD_compressBound(fields.size()));
+  const std::size_t size =
+      ZSTD_compress(frame.data(), frame.size(), fields.data(), fields.size(), 1);
+  if (ZSTD_isError(size) != 0) {
+    throw std::bad_alloc();
+  }
+  Bytes bytes(stream_record::kMagic<Record>.begin(), stream_record::kMagic<Record>.end());
+  ByteWriter writer(bytes);
+  writer.write_number(stream_record::kVersion);
+  writer.write_number(compute_crc32(fields));
+  writer.write_bytes(ByteView(frame).first(size));
+  return bytes;
+}
+
+template <typename Record>
+Result<Record> decode_stream_record(ByteView bytes, std::string_view name) {
+  constexpr std::string_view kMagic = stream_record::kMagic<Record>;
+  ByteReader header(bytes);
+  header.require_valid(view_as_text(header.read_bytes(kMagic.size())) == kMagic);
+  const auto version = header.read_number<std::uint32_t>();
+  const auto checksum = header.read_number<std::uint32_t>();
+  if (!header.has_failed() && version != stream_record::kVersion) {
+    return make_input_error("{} has version {}, but this release reads only version {}", name,
+                            version, stream_record::kVersion);
+  }
+  const ByteView frame = header.read_bytes(header.get_remaining_size());
+  if (const auto size = ZSTD_getFrameContentSize(frame.data(), frame.size());
+      !header.has_failed() && size <= kMaxStreamRecordSize) {
+    Bytes fields(size);
+    if (ZSTD_decompress(fields.data(), size, frame.data(), frame.size()) == size &&
+        compute_crc32(fields) == checksum) {
+      Record record;
+      ByteReader reader(fields);
+      FieldDecoder<stream_record::Format>{reader}(record);
+      if (!reader.has_failed() && reader.get_remaining_size() == 0 &&
+          stream_record::is_valid(record)) {
+        return record;
+      }
+    }
+  }
+  return make_input_error("{} is damaged, or is not from curlewctl stream", name);
+}
+
+template Bytes encode_stream_record(const SliceManifest&);
+template Bytes encode_stream_record(const MergerStatus&);
+template Bytes encode_stream_record(const StreamSettings&);
+template Result<SliceManifest> decode_stream_record(ByteView, std::string_view);
+template Result<MergerStatus> decode_stream_record(ByteView, std::string_view);
+template Result<StreamSettings> decode_stream_record(ByteView, std::string_view);
+
+}  // namespace curlew

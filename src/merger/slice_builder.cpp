@@ -1,0 +1,187 @@
+#include "merger/slice_builder.h"
+
+#include <fcntl.h>
+
+#include <deque>
+#include <thread>
+
+#include "common/system_clock.h"
+#include "merger/block_buffer.h"
+#include "stamp_format/file_name.h"
+
+namespace curlew {
+namespace {
+
+constexpr std::chrono::milliseconds kWatermarkPollInterval{40};
+/// A backlog lists many slices from one listing.
+constexpr std::chrono::seconds kMaxListingAge{2};
+
+/// Returns the `source` column of a file's events.
+std::string get_writer_name(const std::string& source_name, const std::string& file_name) {
+  const std::optional<RotatedFileName> name = parse_rotated_path(file_name);
+  return source_name + '/' + (name ? name->writer_path.string() : file_name);
+}
+
+SourceFileKey identify_file(const SliceSource& file) {
+  return {file.source.substr(0, file.source.find('/')),
+          {file.header.writer_id, file.header.file_index}};
+}
+
+}  // namespace
+
+RevisionList SliceBuilder::fetch_revisions() {
+  RevisionList list = context_.peers->fetch_revisions(job_.slice_index, context_.grid);
+  auto manifest = context_.store->read_manifest(job_.slice_index);
+  if (!manifest) {
+    list.warnings.push_back(manifest.error().message);
+  } else if (*manifest) {
+    list.revisions.insert(list.revisions.begin(),
+                          {context_.merger_index, true, std::move(**manifest)});
+  }
+  has_revision_ = !list.revisions.empty();
+  return list;
+}
+
+Result<std::string> SliceBuilder::load_data(const StoredRevision& revision) {
+  const SliceData& data = revision.manifest.data;
+  if (revision.is_local) {
+    return read_data_file(context_.store->get_directory() / get_data_name(job_.slice_index, data),
+                          data, [](stamp_format::Bytes) { return Result<>{}; });
+  }
+  CURLEW_ASSIGN_OR_RETURN(TemporaryData file, context_.store->create_temporary_data());
+  const auto append_bytes = [&file](stamp_format::Bytes bytes) { return file.append_bytes(bytes); };
+  CURLEW_ASSIGN_OR_RETURN(std::string problem,
+                          context_.peers->download_data(job_.slice_index, revision, append_bytes));
+  if (problem.empty()) {
+    temporary_data_.emplace(data.id, std::move(file));
+  }
+  return problem;
+}
+
+bool SliceBuilder::is_about_to_complete(const Result<SourceListing>& listing) const {
+  // A source that already lags by the timeout delays no slice.
+  return listing && listing->watermark_ns < job_.interval.end_ns &&
+         listing->watermark_ns >
+             (read_system_clock() - context_.seal_timeout).time_since_epoch().count();
+}
+
+std::vector<Result<SourceListing>> SliceBuilder::list_sources(
+    std::span<const std::size_t> source_indexes) {
+  const auto list_now = [this](std::span<const std::size_t> indexes) {
+    auto listings = context_.source_set->list_sources(
+        indexes, job_.interval, has_revision_ ? Duration{} : kMaxListingAge,
+        get_source_deadline(context_.source_timeout, indexes.size(), 0));
+    context_.observe_listings(indexes, listings);
+    return listings;
+  };
+  std::vector<Result<SourceListing>> listings = list_now(source_indexes);
+  while (job_.kind == JobKind::kNew && !has_revision_) {
+    std::vector<std::size_t> positions;
+    std::vector<std::size_t> indexes;
+    for (std::size_t position = 0; position < listings.size(); ++position) {
+      if (is_about_to_complete(listings[position])) {
+        positions.push_back(position);
+        indexes.push_back(source_indexes[position]);
+      }
+    }
+    if (indexes.empty()) {
+      break;
+    }
+    std::this_thread::sleep_for(kWatermarkPollInterval);
+    auto position = positions.begin();
+    for (Result<SourceListing>& listing : list_now(indexes)) {
+      listings[*position++] = std::move(listing);
+    }
+  }
+  return listings;
+}
+
+Result<SliceReader> SliceBuilder::open_base(const SliceData& data) const {
+  const auto downloaded = temporary_data_.find(data.id);
+  const std::filesystem::path path =
+      downloaded != temporary_data_.end()
+          ? downloaded->second.get_path()
+          : context_.store->get_directory() / get_data_name(job_.slice_index, data);
+  CURLEW_ASSIGN_OR_RETURN(FileDescriptor descriptor, open_file(path, O_RDONLY));
+  return SliceReader::open_slice(path, data.size,
+                                 [file = std::make_shared<FileDescriptor>(std::move(descriptor)),
+                                  path](std::uint64_t offset, std::span<std::byte> bytes) {
+                                   return read_exactly(*file, offset, bytes, path);
+                                 });
+}
+
+Result<std::optional<MergedData>> SliceBuilder::merge_revision(std::span<const MergeBase> bases,
+                                                               std::span<NewBlocks> blocks) {
+  // Two batches of blocks, and the merge's own buffer, share the job's memory.
+  const std::size_t buffer_size = context_.max_job_memory_size / 3;
+  BlockBuffer buffer(*context_.source_set, *context_.store, buffer_size, context_.source_timeout);
+  CURLEW_RETURN_IF_ERROR(buffer.fetch_blocks(blocks));
+  SliceRequest request{.from_ns = job_.interval.begin_ns,
+                       .to_ns = job_.interval.end_ns,
+                       .thread_count = context_.thread_count,
+                       .buffer_byte_count = buffer_size};
+  std::vector<NewBlocks*> input_blocks;
+  for (std::size_t index = 0; index < blocks.size(); ++index) {
+    if (blocks[index].end_offset != 0) {
+      const ListedFile& file = blocks[index].ranges.front().file;
+      request.inputs.push_back(
+          {.source = get_writer_name(context_.sources[blocks[index].source_index].name, file.name),
+           .path = file.name,
+           .header = file.header,
+           .reference = file.reference,
+           .initial_time_ns = file.initial_time_ns});
+      buffer.describe_input(index, request.inputs.back());
+      input_blocks.push_back(&blocks[index]);
+    }
+  }
+  if (request.inputs.empty() && bases.size() == 1) {
+    return std::nullopt;
+  }
+  std::deque<SliceReader> readers;
+  for (const MergeBase& base : bases) {
+    CURLEW_ASSIGN_OR_RETURN(SliceReader reader, open_base(base.manifest->data));
+    PreviousRevision& previous = request.previous.emplace_back();
+    previous.reader = &readers.emplace_back(std::move(reader));
+    for (const SliceSource& file : previous.reader->get_directory().files) {
+      previous.includes_file.push_back(std::ranges::binary_search(base.files, identify_file(file)));
+    }
+  }
+  CURLEW_ASSIGN_OR_RETURN(TemporaryData output, context_.store->create_temporary_data());
+  Result<SliceResult> result;
+  context_.run_merge(job_, [&] {
+    result = merge_slice(request, [&output](stamp_format::Bytes bytes) {
+      output.start_writeback();
+      return output.append_bytes(bytes);
+    });
+  });
+  CURLEW_RETURN_IF_ERROR(result);
+  bool has_progress = bases.size() != 1;
+  for (std::size_t index = 0; index < input_blocks.size(); ++index) {
+    NewBlocks& file_blocks = *input_blocks[index];
+    file_blocks.end_offset = result->inputs[index].end_offset;
+    if (!result->inputs[index].error.empty()) {
+      file_blocks.error = result->inputs[index].error;
+    }
+    has_progress = has_progress || file_blocks.end_offset > file_blocks.ranges.front().begin_offset;
+  }
+  if (!has_progress) {
+    return std::nullopt;
+  }
+  MergedData merged{.data = output.get_data()};
+  merged.data.totals = result->directory.totals;
+  for (const SliceSource& file : result->directory.files) {
+    if (file.event_count != 0) {
+      merged.event_counts.emplace_back(identify_file(file), file.event_count);
+    }
+  }
+  temporary_data_.emplace(merged.data.id, std::move(output));
+  return merged;
+}
+
+Result<> SliceBuilder::store_revision(const SliceManifest& manifest) {
+  const auto data = temporary_data_.find(manifest.data.id);
+  return context_.store->store_revision(job_.slice_index, manifest,
+                                        data != temporary_data_.end() ? &data->second : nullptr);
+}
+
+}  // namespace curlew

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <mutex>
+
+#include "merger/merger_set.h"
+#include "merger/slice_store.h"
+#include "stamp_source/source_set.h"
+#include "stream/slice_reader.h"
+
+namespace curlew {
+
+/// What the jobs of one merger share.
+struct BuilderContext {
+  std::span<const StreamSource> sources;
+  SliceGrid grid;
+  std::size_t merger_index = 0;
+  const SliceStore* store = nullptr;
+  MergerSet* peers = nullptr;
+  SourceSet* source_set = nullptr;
+  Duration seal_timeout{};
+  Duration source_timeout{};
+  std::size_t max_job_memory_size = 0;
+  int thread_count = 1;  ///< Of one merge.
+  /// Runs a merge once the processor is free for it.
+  std::function<void(const SliceJob&, const std::function<void()>&)> run_merge;
+  /// Receives every result of SourceSet::list_sources().
+  std::function<void(std::span<const std::size_t>, std::span<const Result<SourceListing>>)>
+      observe_listings;
+};
+
+/// Performs the I/O of one job.
+class SliceBuilder final : public SliceIo {
+ public:
+  SliceBuilder(const BuilderContext& context, const SliceJob& job) : context_(context), job_(job) {}
+
+  RevisionList fetch_revisions() override;
+  Result<std::string> load_data(const StoredRevision& revision) override;
+  std::vector<Result<SourceListing>> list_sources(
+      std::span<const std::size_t> source_indexes) override;
+  Result<std::optional<MergedData>> merge_revision(std::span<const MergeBase> bases,
+                                                   std::span<NewBlocks> blocks) override;
+  Result<> store_revision(const SliceManifest& manifest) override;
+
+ private:
+  [[nodiscard]] bool is_about_to_complete(const Result<SourceListing>& listing) const;
+  [[nodiscard]] Result<SliceReader> open_base(const SliceData& data) const;
+
+  const BuilderContext& context_;
+  const SliceJob& job_;
+  bool has_revision_ = false;
+  /// Downloaded and merged data, by SliceData::id.
+  std::map<std::uint64_t, TemporaryData> temporary_data_;
+};
+
+}  // namespace curlew

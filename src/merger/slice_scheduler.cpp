@@ -1,0 +1,336 @@
+#include "merger/slice_scheduler.h"
+
+#include <algorithm>
+
+namespace curlew {
+namespace {
+
+constexpr std::int64_t kSecondNs = 1'000'000'000;
+constexpr std::int64_t kMaxTimeStepNs = kSecondNs / 2;
+constexpr std::int64_t kMinRetryDelayNs = kSecondNs / 4;
+constexpr std::int64_t kMaxRetryDelayNs = 8 * kSecondNs;
+constexpr std::int64_t kPeerRetryDelayNs = 2 * kSecondNs;
+constexpr std::int64_t kMaxPartialRetryDelayNs = 300 * kSecondNs;
+constexpr std::int64_t kIdlePollIntervalNs = 3 * kSecondNs;
+constexpr std::int64_t kWaitingPollIntervalNs = kSecondNs / 4;
+/// A peer that has heartbeats loses its slices after this many takeover timeouts without progress.
+constexpr std::int64_t kStallTimeoutFactor = 5;
+
+}  // namespace
+
+std::uint32_t get_preferred_merger(std::int64_t slice_index, std::uint32_t rank,
+                                   std::uint32_t merger_count) {
+  const std::int64_t offset =
+      rank == 0 ? 0 : 1 + (slice_index / merger_count + rank - 1) % (merger_count - 1);
+  return static_cast<std::uint32_t>((slice_index + offset) % merger_count);
+}
+
+SliceScheduler::SliceScheduler(const SchedulerOptions& options, std::size_t source_count)
+    : options_(options),
+      status_{.grid = options.grid,
+              .merger_index = options.merger_index,
+              .merger_count = options.merger_count,
+              .run_id = options.run_id,
+              .first_slice = options.slices.begin},
+      peers_(options.merger_count),
+      sources_(source_count) {}
+
+SliceRange SliceScheduler::get_released_slices() const {
+  return {status_.first_slice, released_end_};
+}
+
+void SliceScheduler::begin_run() {
+  // While this merger was down, its peers have taken over its slices, except the most recent ones.
+  std::optional<std::int64_t> peer_slice;
+  for (const Peer& peer : peers_) {
+    if (peer.status) {
+      peer_slice = std::min(peer_slice.value_or(kStreamLimit), peer.status->next_slice);
+    }
+  }
+  const std::int64_t lookback = 2 * options_.takeover_timeout_ns / options_.grid.length_ns + 1;
+  start_slice_ = std::min(
+      options_.slices.end,
+      std::max({status_.first_slice, options_.resumed_slice, peer_slice.value_or(0) - lookback}));
+  released_end_ = start_slice_;
+  get_queue(JobKind::kCheck).insert_range(get_released_slices());
+}
+
+void SliceScheduler::advance_time(std::int64_t now_ns) {
+  const SliceGrid& grid = options_.grid;
+  status_.first_slice =
+      std::max(status_.first_slice, grid.get_slice_index(now_ns - options_.retention_ns));
+  if (!now_ns_) {
+    begin_run();
+  }
+  elapsed_ns_ += std::clamp<std::int64_t>(now_ns - now_ns_.value_or(now_ns), 0, kMaxTimeStepNs);
+  now_ns_ = now_ns;
+  const std::int64_t due_end =
+      std::min(grid.get_slice_index(now_ns - options_.start_delay_ns), options_.slices.end);
+  get_queue(JobKind::kNew).insert_range({released_end_, due_end});
+  released_end_ = std::max(released_end_, due_end);
+  update_availability();
+  for (SourceProgress& source : sources_) {
+    if (!source.waiting_slices.is_empty()) {
+      release_waiting_slices(source, now_ns);
+    }
+  }
+  if (elapsed_ns_ >= retry_time_ns_) {
+    retried_slices_.move_prefix(kStreamLimit, get_queue(JobKind::kCheck));
+    retry_time_ns_ = elapsed_ns_ + kPeerRetryDelayNs;
+  }
+}
+
+void SliceScheduler::update_availability() {
+  const std::int64_t own_next_slice = get_next_slice();
+  for (std::size_t index = 0; index < peers_.size(); ++index) {
+    Peer& peer = peers_[index];
+    const std::int64_t next_slice = peer.status ? peer.status->next_slice : start_slice_;
+    if (next_slice >= own_next_slice) {
+      peer.progress_time_ns = elapsed_ns_;
+    }
+    const bool is_available =
+        index == options_.merger_index ||
+        (elapsed_ns_ - peer.heartbeat_time_ns <= options_.takeover_timeout_ns &&
+         elapsed_ns_ - peer.progress_time_ns <= kStallTimeoutFactor * options_.takeover_timeout_ns);
+    if (std::exchange(peer.is_available, is_available) != is_available) {
+      get_queue(JobKind::kCheck).insert_range(get_released_slices());
+      if (!is_available) {
+        get_queue(JobKind::kNew).insert_range({std::max(next_slice, start_slice_), released_end_});
+      }
+    }
+  }
+}
+
+void SliceScheduler::observe_peer(std::size_t merger_index, const MergerStatus* status) {
+  Peer& peer = peers_[merger_index];
+  const bool was_reachable = std::exchange(peer.is_reachable, status != nullptr);
+  if (status == nullptr) {
+    return;
+  }
+  // A merger with an empty disk thus learns where the stream starts.
+  if (const std::int64_t first_slice =
+          std::max(status->first_slice,
+                   options_.grid.get_slice_index(now_ns_.value_or(0) - options_.retention_ns));
+      first_slice < status_.first_slice) {
+    get_queue(JobKind::kCheck)
+        .insert_range({first_slice, std::min(status_.first_slice, released_end_)});
+    status_.first_slice = first_slice;
+  }
+  // Jobs have ignored the revisions of an unreachable peer.
+  const bool is_continuous = was_reachable && peer.status->run_id == status->run_id;
+  status->list_changes(is_continuous ? peer.status : std::nullopt,
+                       get_queue(is_continuous ? JobKind::kRevision : JobKind::kCheck),
+                       get_released_slices());
+  const bool has_heartbeat = !peer.status || peer.status->run_id != status->run_id ||
+                             peer.status->heartbeat_count != status->heartbeat_count;
+  // A peer that is cut off from most sources would seal its slices without them.
+  const bool is_connected = 2 * status->reachable_source_count >= status_.reachable_source_count;
+  const bool has_finished = status->is_finished && status->next_slice >= options_.slices.end;
+  if (((has_heartbeat && is_connected) || has_finished) && is_compatible(merger_index, *status)) {
+    peer.heartbeat_time_ns = elapsed_ns_;
+  }
+  if (!peer.status || status->next_slice > peer.status->next_slice) {
+    peer.progress_time_ns = elapsed_ns_;
+  }
+  peer.status = *status;
+}
+
+void SliceScheduler::observe_source(std::size_t source_index, const SourceListing* listing) {
+  SourceProgress& source = sources_[source_index];
+  source.contact_time_ns = elapsed_ns_;
+  status_.reachable_source_count += (listing != nullptr ? 1 : 0) - (source.is_reachable ? 1 : 0);
+  source.is_reachable = listing != nullptr;
+  if (listing == nullptr) {
+    return;
+  }
+  const SourceListing* previous = source.listing.get();
+  if (previous == nullptr || previous->version.index_id != listing->version.index_id) {
+    get_queue(JobKind::kCheck).insert_range(get_released_slices());
+  } else if (listing->version.late_change_count < previous->version.late_change_count ||
+             listing->watermark_ns < previous->watermark_ns) {
+    return;  // A concurrent request has overtaken this one.
+  } else {
+    for (const LateChange& change : listing->late_changes) {
+      if (change.number > previous->version.late_change_count) {
+        const SliceRange slices = options_.grid.get_slices(change.interval);
+        get_queue(JobKind::kRevision)
+            .insert_range({slices.begin, std::min(slices.end, released_end_)});
+      }
+    }
+  }
+  auto summary = std::make_shared<SourceListing>();
+  summary->version = listing->version;
+  summary->watermark_ns = listing->watermark_ns;
+  summary->max_time_ns = listing->max_time_ns;
+  summary->late_changes = listing->late_changes;
+  source.listing = std::move(summary);
+}
+
+void SliceScheduler::release_waiting_slices(SourceProgress& source, std::int64_t now_ns) {
+  source.waiting_slices.erase_range({0, status_.first_slice});
+  if (!source.is_reachable || elapsed_ns_ < source.retry_time_ns) {
+    return;
+  }
+  const std::int64_t watermark_ns =
+      std::clamp<std::int64_t>(source.listing->watermark_ns, 0, kStreamLimit);
+  std::int64_t end_slice = options_.grid.get_slice_index(watermark_ns);
+  // One hung writer stops its host's watermark. The host's other events are merged ever more
+  // rarely.
+  if (elapsed_ns_ >= source.partial_retry_time_ns) {
+    end_slice = std::max(end_slice, options_.grid.get_slice_index(source.listing->max_time_ns) + 1);
+    source.partial_retry_time_ns =
+        elapsed_ns_ + std::clamp(now_ns - watermark_ns, kMaxRetryDelayNs, kMaxPartialRetryDelayNs);
+  }
+  if (source.waiting_slices.move_prefix(end_slice, get_queue(JobKind::kRevision))) {
+    source.retry_time_ns = elapsed_ns_ + source.retry_delay_ns;
+  }
+}
+
+std::vector<std::size_t> SliceScheduler::list_sources_to_poll() const {
+  std::vector<std::size_t> indexes;
+  for (std::size_t index = 0; index < sources_.size(); ++index) {
+    const SourceProgress& source = sources_[index];
+    if (elapsed_ns_ - source.contact_time_ns >=
+        (source.waiting_slices.is_empty() ? kIdlePollIntervalNs : kWaitingPollIntervalNs)) {
+      indexes.push_back(index);
+    }
+  }
+  return indexes;
+}
+
+std::uint32_t SliceScheduler::get_rank(std::int64_t slice_index) const {
+  std::uint32_t available_count = 0;
+  for (std::uint32_t rank = 0;; ++rank) {
+    const std::uint32_t index = get_preferred_merger(slice_index, rank, options_.merger_count);
+    if (index == options_.merger_index) {
+      return available_count;
+    }
+    available_count += peers_[index].is_available ? 1 : 0;
+  }
+}
+
+std::optional<std::int64_t> SliceScheduler::take_slice(JobKind kind) {
+  SliceSet& queue = get_queue(kind);
+  queue.erase_range({0, status_.first_slice});
+  std::vector<std::int64_t> running_slices;
+  std::optional<std::int64_t> taken_slice;
+  while (!taken_slice && !queue.is_empty()) {
+    // A recent slice is the most likely to need its check.
+    const std::int64_t slice = kind == JobKind::kCheck ? queue.get_ranges().rbegin()->second - 1
+                                                       : queue.get_ranges().begin()->first;
+    queue.erase_range({slice, slice + 1});
+    const std::uint32_t rank = get_rank(slice);
+    if (running_jobs_.contains(slice)) {
+      running_slices.push_back(slice);
+    } else if (rank < (kind == JobKind::kNew ? 1 : options_.copy_count)) {
+      taken_slice = slice;
+    } else if (rank < options_.copy_count) {
+      // The owner may have stored it before it was due here.
+      get_queue(JobKind::kRevision).insert_range({slice, slice + 1});
+    }
+  }
+  for (const std::int64_t slice : running_slices) {
+    queue.insert_range({slice, slice + 1});
+  }
+  return taken_slice;
+}
+
+std::optional<SliceJob> SliceScheduler::start_job() {
+  const auto background_count = static_cast<std::size_t>(std::ranges::count_if(
+      running_jobs_, [](const auto& job) { return job.second != JobKind::kNew; }));
+  for (const JobKind kind : {JobKind::kNew, JobKind::kRevision, JobKind::kCheck}) {
+    if (kind != JobKind::kNew && background_count >= options_.max_background_job_count) {
+      break;
+    }
+    const std::optional<std::int64_t> slice = take_slice(kind);
+    if (!slice) {
+      continue;
+    }
+    // The job sees everything that has been reported so far.
+    for (SliceSet& queue : queues_) {
+      queue.erase_range({*slice, *slice + 1});
+    }
+    running_jobs_.emplace(*slice, kind);
+    SliceJob job{.slice_index = *slice,
+                 .interval = options_.grid.get_interval(*slice),
+                 .kind = kind,
+                 .is_owner = get_rank(*slice) == 0};
+    for (std::size_t index = 0; job.is_owner && index < sources_.size(); ++index) {
+      job.sources.push_back(
+          {sources_[index].listing, kind == JobKind::kNew && sources_[index].is_slow});
+    }
+    return job;
+  }
+  return std::nullopt;
+}
+
+void SliceScheduler::finish_job(const SliceJob& job, const SliceOutcome& outcome) {
+  const SliceRange slice{job.slice_index, job.slice_index + 1};
+  running_jobs_.erase(job.slice_index);
+  if (outcome.stored_manifest) {
+    status_.add_change(job.slice_index);
+  }
+  if (outcome.needs_retry) {
+    retried_slices_.insert_range(slice);
+  }
+  for (const SourceOutcome& result : outcome.sources) {
+    SourceProgress& source = sources_[result.source_index];
+    if (!result.version ||
+        (source.listing && has_changed(*source.listing, *result.version, job.interval))) {
+      if (source.waiting_slices.is_empty()) {
+        source.partial_retry_time_ns =
+            std::max(source.partial_retry_time_ns, elapsed_ns_ + kMaxRetryDelayNs);
+      }
+      source.waiting_slices.insert_range(slice);
+    }
+    if (!result.was_contacted) {
+      continue;
+    }
+    source.is_slow = result.has_timed_out;
+    if (result.error.empty()) {
+      source.retry_delay_ns = job.kind == JobKind::kNew ? source.retry_delay_ns : 0;
+    } else if (source.is_reachable) {
+      source.retry_delay_ns =
+          std::clamp(2 * source.retry_delay_ns, kMinRetryDelayNs, kMaxRetryDelayNs);
+      source.retry_time_ns = std::max(source.retry_time_ns, elapsed_ns_ + kMinRetryDelayNs);
+    }
+  }
+}
+
+std::int64_t SliceScheduler::get_next_slice() const {
+  const auto& queued_ranges = queues_[static_cast<int>(JobKind::kNew)].get_ranges();
+  std::int64_t next_slice = queued_ranges.empty() ? released_end_ : queued_ranges.begin()->first;
+  for (const auto& [slice, kind] : running_jobs_) {
+    next_slice = kind == JobKind::kNew ? std::min(next_slice, slice) : next_slice;
+  }
+  return next_slice;
+}
+
+std::int64_t SliceScheduler::get_oldest_used_slice() const {
+  return std::min(status_.first_slice,
+                  running_jobs_.empty() ? kStreamLimit : running_jobs_.begin()->first);
+}
+
+const MergerStatus& SliceScheduler::update_status() {
+  ++status_.heartbeat_count;
+  status_.next_slice = get_next_slice();
+  status_.is_finished = is_finished();
+  return status_;
+}
+
+bool SliceScheduler::is_finished() const {
+  const auto has_finished = [this](const Peer& peer) {
+    return &peer == &peers_[options_.merger_index] || !peer.is_available ||
+           (peer.status && peer.status->next_slice >= options_.slices.end);
+  };
+  return released_end_ >= options_.slices.end && running_jobs_.empty() &&
+         retried_slices_.is_empty() && std::ranges::all_of(queues_, &SliceSet::is_empty) &&
+         std::ranges::all_of(sources_, &SliceSet::is_empty, &SourceProgress::waiting_slices) &&
+         std::ranges::all_of(peers_, has_finished);
+}
+
+std::int64_t SliceScheduler::count_queued_slices(JobKind kind) const {
+  return queues_[static_cast<int>(kind)].count_slices();
+}
+
+}  // namespace curlew

@@ -1,0 +1,119 @@
+#pragma once
+
+#include <array>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "merger/merger_status.h"
+#include "merger/slice_update.h"
+
+// Invariant: each stored slice of this merger that lacks something which a source or a peer has
+// reported is in a queue, is running, or waits for that source. No queue is saved: a merger that
+// starts, or sees a peer come or go, checks all of its slices.
+//
+// Scheduling affects only when and where a revision is made, and never what it has.
+
+namespace curlew {
+
+struct SchedulerOptions {
+  SliceGrid grid;
+  SliceRange slices{0, kStreamLimit};
+  std::uint32_t merger_index = 0;
+  std::uint32_t merger_count = 1;
+  std::uint32_t copy_count = 2;
+  std::uint64_t run_id = 0;
+  std::int64_t start_delay_ns = 0;  ///< From the end of a slice to the start of its job.
+  std::int64_t takeover_timeout_ns = 0;
+  std::int64_t retention_ns = kStreamLimit;
+  std::size_t max_background_job_count = 1;  ///< Jobs other than JobKind::kNew.
+  std::int64_t resumed_slice = 0;            ///< MergerStatus::next_slice of the previous run.
+};
+
+/// Returns the merger that holds a slice in position `rank`, if all are available. Position 0 is
+/// the slice index modulo the count. The next ones rotate, so that all survivors share a failure.
+[[nodiscard]] std::uint32_t get_preferred_merger(std::int64_t slice_index, std::uint32_t rank,
+                                                 std::uint32_t merger_count);
+
+/// Decides which slice to update next, without I/O. Not thread-safe.
+class SliceScheduler {
+ public:
+  struct SourceProgress {
+    std::shared_ptr<const SourceListing> listing;  ///< The latest one, without ranges; or null.
+    bool is_reachable = false;
+    bool is_slow = false;  ///< Its last transfer timed out, so new slices do not wait for it.
+    SliceSet waiting_slices{16};
+    // These are values of `elapsed_ns_`.
+    std::int64_t contact_time_ns = -kStreamLimit;
+    std::int64_t retry_time_ns = 0;
+    std::int64_t partial_retry_time_ns = 0;
+    std::int64_t retry_delay_ns = 0;
+  };
+
+  SliceScheduler(const SchedulerOptions& options, std::size_t source_count);
+
+  /// `now_ns` is the system clock. Report each peer once before the first call.
+  void advance_time(std::int64_t now_ns);
+  /// `status` is null if the peer is unreachable.
+  void observe_peer(std::size_t merger_index, const MergerStatus* status);
+  /// `listing` is null if the source is unreachable.
+  void observe_source(std::size_t source_index, const SourceListing* listing);
+
+  /// Returns the sources that no job has listed recently.
+  [[nodiscard]] std::vector<std::size_t> list_sources_to_poll() const;
+
+  [[nodiscard]] std::optional<SliceJob> start_job();
+  void finish_job(const SliceJob& job, const SliceOutcome& outcome);
+
+  /// Each call is a heartbeat.
+  [[nodiscard]] const MergerStatus& update_status();
+  /// Returns whether all mergers have stored the last slice, and nothing is left to revise here.
+  [[nodiscard]] bool is_finished() const;
+
+  [[nodiscard]] const std::vector<SourceProgress>& get_sources() const { return sources_; }
+  [[nodiscard]] bool is_available(std::size_t index) const { return peers_[index].is_available; }
+  /// Includes the slices of other mergers.
+  [[nodiscard]] std::int64_t count_queued_slices(JobKind kind) const;
+  [[nodiscard]] std::int64_t get_next_slice() const;
+  /// The slices before it have expired, and no job uses them.
+  [[nodiscard]] std::int64_t get_oldest_used_slice() const;
+  [[nodiscard]] const SchedulerOptions& get_options() const { return options_; }
+  /// A peer with another index or count stores other slices than this merger would leave to it.
+  [[nodiscard]] bool is_compatible(std::size_t index, const MergerStatus& status) const {
+    return status.merger_index == index && status.merger_count == options_.merger_count;
+  }
+
+ private:
+  struct Peer {
+    std::optional<MergerStatus> status;  ///< The last one that was read.
+    bool is_reachable = false;
+    bool is_available = true;  ///< Its slices are left to it.
+    std::int64_t heartbeat_time_ns = 0;
+    std::int64_t progress_time_ns = 0;
+  };
+
+  [[nodiscard]] SliceSet& get_queue(JobKind kind) { return queues_[static_cast<int>(kind)]; }
+  [[nodiscard]] SliceRange get_released_slices() const;
+  /// Returns the number of available mergers that precede this one for the slice.
+  [[nodiscard]] std::uint32_t get_rank(std::int64_t slice_index) const;
+  [[nodiscard]] std::optional<std::int64_t> take_slice(JobKind kind);
+  void begin_run();
+  void update_availability();
+  void release_waiting_slices(SourceProgress& source, std::int64_t now_ns);
+
+  SchedulerOptions options_;
+  MergerStatus status_;
+  std::vector<Peer> peers_;
+  std::vector<SourceProgress> sources_;
+  std::array<SliceSet, 3> queues_;  ///< For each JobKind.
+  SliceSet retried_slices_;
+  std::map<std::int64_t, JobKind> running_jobs_;
+  std::int64_t start_slice_ = 0;   ///< The first slice that was new in this run.
+  std::int64_t released_end_ = 0;  ///< The slices from here on are not yet due.
+  std::optional<std::int64_t> now_ns_;
+  /// Advances with the system clock, but not across a step of it or a pause of this process.
+  std::int64_t elapsed_ns_ = 0;
+  std::int64_t retry_time_ns_ = 0;
+};
+
+}  // namespace curlew

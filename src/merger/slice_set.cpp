@@ -1,0 +1,65 @@
+#include "merger/slice_set.h"
+
+#include <algorithm>
+
+namespace curlew {
+
+void SliceSet::insert_range(SliceRange range) {
+  if (range.begin >= range.end) {
+    return;
+  }
+  for (auto next = ranges_.upper_bound(range.end);
+       next != ranges_.begin() && std::prev(next)->second >= range.begin;) {
+    range.begin = std::min(range.begin, std::prev(next)->first);
+    range.end = std::max(range.end, std::prev(next)->second);
+    next = ranges_.erase(std::prev(next));
+  }
+  ranges_.emplace(range.begin, range.end);
+  if (ranges_.size() > max_range_count_) {
+    const auto get_gap = [](auto entry) { return entry->first - std::prev(entry)->second; };
+    auto closest = std::next(ranges_.begin());
+    for (auto entry = closest; entry != ranges_.end(); ++entry) {
+      closest = get_gap(entry) < get_gap(closest) ? entry : closest;
+    }
+    std::prev(closest)->second = closest->second;
+    ranges_.erase(closest);
+  }
+}
+
+void SliceSet::erase_range(SliceRange range) {
+  while (range.begin < range.end) {
+    const auto next = ranges_.lower_bound(range.end);
+    if (next == ranges_.begin() || std::prev(next)->second <= range.begin) {
+      return;
+    }
+    const auto [begin, end] = *std::prev(next);
+    ranges_.erase(begin);
+    if (begin < range.begin) {
+      ranges_.emplace(begin, range.begin);
+    }
+    if (end > range.end) {
+      ranges_.emplace(range.end, end);
+    }
+  }
+}
+
+bool SliceSet::move_prefix(std::int64_t end, SliceSet& target) {
+  if (ranges_.empty() || ranges_.begin()->first >= end) {
+    return false;
+  }
+  for (auto entry = ranges_.begin(); entry != ranges_.end() && entry->first < end; ++entry) {
+    target.insert_range({entry->first, std::min(entry->second, end)});
+  }
+  erase_range({ranges_.begin()->first, end});
+  return true;
+}
+
+std::int64_t SliceSet::count_slices() const {
+  std::int64_t slice_count = 0;
+  for (const auto& [begin, end] : ranges_) {
+    slice_count += end - begin;
+  }
+  return slice_count;
+}
+
+}  // namespace curlew

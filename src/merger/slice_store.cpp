@@ -1,0 +1,235 @@
+#include "merger/slice_store.h"
+
+#include <fcntl.h>
+#include <libdeflate.h>
+#include <sys/file.h>
+#include <unistd.h>
+
+#include <random>
+
+#include "common/text.h"
+#include "merger/record_codec.h"
+#include "stamp_source/stamp_directory.h"
+
+namespace curlew {
+namespace {
+
+constexpr std::int64_t kSlicesPerGroup = 1000;
+constexpr std::string_view kSettingsFileName = "settings";
+constexpr std::string_view kSliceDirectoryName = "slices";
+constexpr std::string_view kTemporaryDirectoryName = ".temporary";
+
+std::filesystem::path get_next_path(std::filesystem::path path) { return path += ".next"; }
+
+Result<> rename_path(const std::filesystem::path& old_path, const std::filesystem::path& new_path) {
+  if (::rename(old_path.c_str(), new_path.c_str()) != 0) {
+    return make_errno_failure("cannot rename {} to {}", old_path.string(), new_path.string());
+  }
+  return {};
+}
+
+Result<> create_subdirectory(const std::filesystem::path& directory) {
+  if (std::error_code error; !create_directories(directory, error) && error) {
+    return make_failure("cannot create {}: {}", directory.string(), error.message());
+  }
+  return {};
+}
+
+/// Writes the file that is to replace `path`.
+Result<FileDescriptor> write_next_file(const std::filesystem::path& path, ByteView contents) {
+  CURLEW_ASSIGN_OR_RETURN(FileDescriptor file, recreate_file(get_next_path(path)));
+  CURLEW_RETURN_IF_ERROR(write_all(file, contents, get_next_path(path)));
+  return file;
+}
+
+}  // namespace
+
+std::string get_manifest_name(std::int64_t slice_index) {
+  return fmt::format("{}/{}/{}.manifest", kSliceDirectoryName, slice_index / kSlicesPerGroup,
+                     slice_index);
+}
+
+std::string get_data_name(std::int64_t slice_index, const SliceData& data) {
+  return fmt::format("{}/{}/{}.{:016x}.slice", kSliceDirectoryName, slice_index / kSlicesPerGroup,
+                     slice_index, data.id);
+}
+
+std::uint64_t draw_random_id() {
+  std::random_device device;
+  return std::uniform_int_distribution<std::uint64_t>(1)(device);
+}
+
+Result<> read_exactly(const FileDescriptor& file, std::uint64_t offset, std::span<std::byte> bytes,
+                      const std::filesystem::path& path) {
+  const Result<std::size_t> size = read_at_offset(file, offset, bytes);
+  if (!size) {
+    return make_failure("{}: {}", path.string(), size.error().message);
+  }
+  if (*size < bytes.size()) {
+    return make_input_error("{} is truncated at offset {}", path.string(), offset + *size);
+  }
+  return {};
+}
+
+template <typename Record>
+Result<std::optional<Record>> read_stream_record(const std::filesystem::path& path) {
+  const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file.is_open()) {
+    if (errno == ENOENT) {
+      return std::nullopt;
+    }
+    return make_errno_failure("cannot open {}", path.string());
+  }
+  CURLEW_ASSIGN_OR_RETURN(const Bytes bytes, read_prefix(file, kMaxStreamRecordSize, path));
+  return decode_stream_record<Record>(bytes, path.string());
+}
+
+template Result<std::optional<SliceManifest>> read_stream_record(const std::filesystem::path&);
+template Result<std::optional<MergerStatus>> read_stream_record(const std::filesystem::path&);
+
+Result<TemporaryData> TemporaryData::create_file(const std::filesystem::path& directory) {
+  TemporaryData file;
+  file.data_.id = draw_random_id();
+  file.path_ = directory / fmt::format("{:016x}", file.data_.id);
+  CURLEW_ASSIGN_OR_RETURN(file.descriptor_, recreate_file(file.path_));
+  return file;
+}
+
+TemporaryData::~TemporaryData() {
+  if (descriptor_.is_open()) {
+    ::unlink(path_.c_str());
+  }
+}
+
+Result<> TemporaryData::append_bytes(std::span<const std::byte> bytes) {
+  const ByteView view{reinterpret_cast<const std::uint8_t*>(bytes.data()), bytes.size()};
+  data_.size += view.size();
+  data_.checksum =
+      view.empty() ? data_.checksum : libdeflate_crc32(data_.checksum, view.data(), view.size());
+  return write_all(descriptor_, view, path_);
+}
+
+void TemporaryData::start_writeback() {
+  constexpr std::uint64_t kWritebackSize = 4 << 20;
+  if (const std::uint64_t end = data_.size / kWritebackSize * kWritebackSize;
+      end > writeback_offset_) {
+    ::sync_file_range(descriptor_.get(), static_cast<off_t>(writeback_offset_),
+                      static_cast<off_t>(end - writeback_offset_), SYNC_FILE_RANGE_WRITE);
+    writeback_offset_ = end;
+  }
+}
+
+Result<SliceStore> SliceStore::open_directory(const std::filesystem::path& directory) {
+  SliceStore store;
+  store.directory_ = directory;
+  CURLEW_RETURN_IF_ERROR(create_subdirectory(directory));
+  std::error_code error;
+  if (!exists(directory / kSettingsFileName, error)) {
+    // An HTTP server publishes the directory, and retention deletes in it.
+    for (const auto& entry : std::filesystem::directory_iterator(directory, error)) {
+      const std::string name = entry.path().filename();
+      if (name != "lost+found" && !name.starts_with('.') &&
+          name != get_next_path(kSettingsFileName)) {
+        return make_input_error("--output-dir: {} has {}, but no settings of a merger",
+                                directory.string(), name);
+      }
+    }
+  }
+  // Other users can open the directory itself, and so could lock it.
+  CURLEW_ASSIGN_OR_RETURN(store.lock_,
+                          open_file(directory / ".lock", O_RDWR | O_CREAT, kPrivateFileMode));
+  if (::flock(store.lock_.get(), LOCK_EX | LOCK_NB) != 0) {
+    return make_errno_failure("another merger uses {}", directory.string());
+  }
+  remove_all(directory / kTemporaryDirectoryName, error);
+  CURLEW_RETURN_IF_ERROR(create_subdirectory(directory / kTemporaryDirectoryName));
+  CURLEW_RETURN_IF_ERROR(sync_parent_directories(directory));
+  return store;
+}
+
+Result<std::optional<StreamSettings>> SliceStore::read_settings() const {
+  return read_stream_record<StreamSettings>(directory_ / kSettingsFileName);
+}
+
+Result<> SliceStore::write_settings(const StreamSettings& settings) const {
+  const std::filesystem::path path = directory_ / kSettingsFileName;
+  CURLEW_ASSIGN_OR_RETURN(const auto file, write_next_file(path, encode_stream_record(settings)));
+  CURLEW_RETURN_IF_ERROR(sync_descriptor(file, path));
+  CURLEW_RETURN_IF_ERROR(rename_path(get_next_path(path), path));
+  CURLEW_RETURN_IF_ERROR(sync_directory(directory_));
+  CURLEW_RETURN_IF_ERROR(create_subdirectory(directory_ / kSliceDirectoryName));
+  return sync_directory(directory_);
+}
+
+Result<> SliceStore::write_status(const MergerStatus& status) const {
+  const std::filesystem::path path = directory_ / kStatusFileName;
+  CURLEW_RETURN_IF_ERROR(write_next_file(path, encode_stream_record(status)));
+  return rename_path(get_next_path(path), path);
+}
+
+Result<std::optional<SliceManifest>> SliceStore::read_with_data(
+    std::int64_t slice_index, const std::filesystem::path& path) const {
+  CURLEW_ASSIGN_OR_RETURN(auto manifest, read_stream_record<SliceManifest>(path));
+  if (std::error_code error;
+      manifest && file_size(directory_ / get_data_name(slice_index, manifest->data), error) !=
+                      manifest->data.size) {
+    return make_input_error("the data of {} is missing or truncated", path.string());
+  }
+  return manifest;
+}
+
+Result<std::optional<SliceManifest>> SliceStore::read_manifest(std::int64_t slice_index) const {
+  const std::filesystem::path path = directory_ / get_manifest_name(slice_index);
+  if (const auto next = read_with_data(slice_index, get_next_path(path)); next && *next) {
+    CURLEW_RETURN_IF_ERROR(publish_manifest(slice_index, **next));
+  }
+  return read_with_data(slice_index, path);
+}
+
+Result<TemporaryData> SliceStore::create_temporary_data() const {
+  return TemporaryData::create_file(directory_ / kTemporaryDirectoryName);
+}
+
+Result<> SliceStore::store_revision(std::int64_t slice_index, const SliceManifest& manifest,
+                                    const TemporaryData* data) const {
+  const std::filesystem::path path = directory_ / get_manifest_name(slice_index);
+  CURLEW_RETURN_IF_ERROR(create_subdirectory(path.parent_path()));
+  if (data != nullptr) {
+    CURLEW_RETURN_IF_ERROR(sync_descriptor(data->get_descriptor(), data->get_path()));
+    CURLEW_RETURN_IF_ERROR(
+        rename_path(data->get_path(), directory_ / get_data_name(slice_index, manifest.data)));
+  }
+  CURLEW_RETURN_IF_ERROR(write_next_file(path, encode_stream_record(manifest)));
+  return publish_manifest(slice_index, manifest);
+}
+
+Result<> SliceStore::publish_manifest(std::int64_t slice_index,
+                                      const SliceManifest& manifest) const {
+  const std::filesystem::path path = directory_ / get_manifest_name(slice_index);
+  // A power loss can undo the rename. The durable name before it lets read_manifest() repeat it.
+  CURLEW_ASSIGN_OR_RETURN(const auto file, open_file(get_next_path(path), O_RDONLY));
+  CURLEW_RETURN_IF_ERROR(sync_descriptor(file, get_next_path(path)));
+  CURLEW_RETURN_IF_ERROR(sync_directory(path.parent_path()));
+  CURLEW_RETURN_IF_ERROR(sync_directory(directory_ / kSliceDirectoryName));
+  const auto replaced = read_stream_record<SliceManifest>(path);
+  CURLEW_RETURN_IF_ERROR(rename_path(get_next_path(path), path));
+  CURLEW_RETURN_IF_ERROR(sync_directory(path.parent_path()));
+  if (replaced && *replaced && (*replaced)->data.id != manifest.data.id) {
+    ::unlink((directory_ / get_data_name(slice_index, (*replaced)->data)).c_str());
+  }
+  return {};
+}
+
+Result<> SliceStore::remove_expired_slices(std::int64_t first_slice) const {
+  std::error_code error;
+  for (const auto& entry :
+       std::filesystem::directory_iterator(directory_ / kSliceDirectoryName, error)) {
+    const auto group = parse_integer<std::int64_t>(entry.path().filename().string());
+    if (group && *group < first_slice / kSlicesPerGroup && (remove_all(entry, error), error)) {
+      return make_failure("cannot remove {}: {}", entry.path().string(), error.message());
+    }
+  }
+  return {};
+}
+
+}  // namespace curlew

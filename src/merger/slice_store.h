@@ -1,0 +1,90 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "merger/manifest.h"
+#include "merger/merger_status.h"
+#include "platform/file_descriptor.h"
+
+// Invariant: a manifest gets its visible name only once it and its data would survive a power loss.
+
+namespace curlew {
+
+// Names relative to an output directory.
+inline constexpr std::string_view kStatusFileName = "status";
+[[nodiscard]] std::string get_manifest_name(std::int64_t slice_index);
+[[nodiscard]] std::string get_data_name(std::int64_t slice_index, const SliceData& data);
+
+[[nodiscard]] std::uint64_t draw_random_id();
+
+/// Fills `bytes` from `offset` of `file`.
+[[nodiscard]] Result<> read_exactly(const FileDescriptor& file, std::uint64_t offset,
+                                    std::span<std::byte> bytes, const std::filesystem::path& path);
+
+/// Returns std::nullopt if the file does not exist. Damage is an input error.
+template <typename Record>
+[[nodiscard]] Result<std::optional<Record>> read_stream_record(const std::filesystem::path& path);
+
+/// A file that is removed on destruction, unless SliceStore has made it a slice's data.
+class TemporaryData {
+ public:
+  [[nodiscard]] static Result<TemporaryData> create_file(const std::filesystem::path& directory);
+  TemporaryData(TemporaryData&&) noexcept = default;
+  ~TemporaryData();
+
+  [[nodiscard]] Result<> append_bytes(std::span<const std::byte> bytes);
+  /// Starts writing the appended bytes to the disk, so that the final sync has little left.
+  void start_writeback();
+
+  [[nodiscard]] const FileDescriptor& get_descriptor() const { return descriptor_; }
+  [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
+  [[nodiscard]] const SliceData& get_data() const { return data_; }
+
+ private:
+  TemporaryData() = default;
+
+  std::filesystem::path path_;
+  FileDescriptor descriptor_;
+  SliceData data_;
+  std::uint64_t writeback_offset_ = 0;
+};
+
+/// This merger's output directory. Thread-safe, if one thread at a time uses each slice.
+class SliceStore {
+ public:
+  /// Creates and locks the directory. Refuses one that has other files but no settings.
+  [[nodiscard]] static Result<SliceStore> open_directory(const std::filesystem::path& directory);
+
+  [[nodiscard]] Result<std::optional<StreamSettings>> read_settings() const;
+  [[nodiscard]] Result<> write_settings(const StreamSettings& settings) const;
+  /// The status is not synced.
+  [[nodiscard]] Result<> write_status(const MergerStatus& status) const;
+
+  /// Finishes an interrupted store_revision(). A damaged manifest, or one without its data, is an
+  /// input error.
+  [[nodiscard]] Result<std::optional<SliceManifest>> read_manifest(std::int64_t slice_index) const;
+
+  [[nodiscard]] Result<TemporaryData> create_temporary_data() const;
+  /// `data` is null if the manifest keeps the data of the local revision. Removes replaced data.
+  [[nodiscard]] Result<> store_revision(std::int64_t slice_index, const SliceManifest& manifest,
+                                        const TemporaryData* data) const;
+
+  /// Removes each group of slices that lies wholly before `first_slice`.
+  [[nodiscard]] Result<> remove_expired_slices(std::int64_t first_slice) const;
+
+  [[nodiscard]] const std::filesystem::path& get_directory() const { return directory_; }
+
+ private:
+  SliceStore() = default;
+
+  [[nodiscard]] Result<std::optional<SliceManifest>> read_with_data(
+      std::int64_t slice_index, const std::filesystem::path& path) const;
+  [[nodiscard]] Result<> publish_manifest(std::int64_t slice_index,
+                                          const SliceManifest& manifest) const;
+
+  std::filesystem::path directory_;
+  FileDescriptor lock_;
+};
+
+}  // namespace curlew

@@ -1,0 +1,1 @@
+curlew_add_test(merger_test curlew_merger)

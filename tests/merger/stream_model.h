@@ -1,0 +1,96 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "merger/slice_scheduler.h"
+
+// Sources and disks without bytes, for the production scheduler and update_slice().
+
+namespace curlew::stream_model {
+
+inline constexpr std::int64_t kTickNs = 100'000'000;
+inline constexpr SliceGrid kGrid{5 * kTickNs};
+inline constexpr std::int64_t kFirstSlice = 3'600'000'000;
+inline constexpr std::int64_t kStartNs = kFirstSlice * kGrid.length_ns;
+
+/// A block with one event. Its offset is its position in the file, from 1.
+struct Block {
+  std::int64_t time_ns = 0;
+  bool is_late = false;  ///< It was published behind the watermark.
+};
+
+struct File {
+  std::vector<Block> blocks;
+  bool is_deleted = false;
+};
+
+struct Source {
+  std::vector<File> files{1};
+  SourceListing listing{.version = {.index_id = 1}, .watermark_ns = kStartNs};
+  bool is_stalled = false;  ///< Its watermark does not advance.
+  bool is_damaging = false;
+
+  void append_event(std::int64_t time_ns) {
+    const bool is_late = time_ns < listing.watermark_ns;
+    files.back().blocks.push_back({time_ns, is_late});
+    listing.max_time_ns = std::max(listing.max_time_ns, time_ns);
+    if (!is_late) {
+      return;
+    }
+    auto& changes = listing.late_changes;
+    changes.push_back({++listing.version.late_change_count, {time_ns, time_ns + 1}});
+    if (changes.size() > 3) {
+      changes[1].interval = {std::min(changes[0].interval.begin_ns, changes[1].interval.begin_ns),
+                             std::max(changes[0].interval.end_ns, changes[1].interval.end_ns)};
+      changes.erase(changes.begin());
+    }
+  }
+
+  [[nodiscard]] SourceListing list_interval(const StreamInterval& interval) const {
+    SourceListing result = listing;
+    for (std::uint64_t file_index = 0; file_index < files.size(); ++file_index) {
+      const File& file = files[file_index];
+      for (std::uint64_t offset = 1; offset <= file.blocks.size(); ++offset) {
+        const std::int64_t time_ns = file.blocks[offset - 1].time_ns;
+        if (!interval.overlaps({time_ns, time_ns + 1})) {
+          continue;
+        }
+        result.has_gap = result.has_gap || file.is_deleted;
+        if (!file.is_deleted) {
+          result.ranges.push_back(
+              {{.name = "feed.stamps", .header = {.file_index = file_index}}, offset, offset + 1});
+        }
+      }
+    }
+    return result;
+  }
+};
+
+/// An event is identified by its file and its offset.
+using Events = std::multiset<std::pair<SourceFileKey, std::uint64_t>>;
+
+struct Disk {
+  std::map<std::int64_t, SliceManifest> manifests;
+  std::optional<MergerStatus> status;
+};
+
+struct RunningJob {
+  SliceJob job;
+  std::optional<SliceOutcome> outcome;
+};
+
+struct Merger {
+  Disk disk;
+  Disk backup;
+  std::optional<SliceScheduler> scheduler;  ///< Empty while the process is dead.
+  std::vector<RunningJob> jobs;
+  std::vector<bool> reachable_peers;  ///< As of its last poll.
+  bool is_paused = false;
+  bool is_served = true;  ///< Its HTTP server is running.
+  int partition = 0;
+};
+
+}  // namespace curlew::stream_model
