@@ -12,7 +12,7 @@
 namespace curlew {
 namespace {
 
-constexpr std::uint16_t kDefaultStreamMetricsPort = 9825;
+constexpr std::uint16_t kDefaultStreamMetricsPort = 9826;
 constexpr std::size_t kMaxSourceListSize = std::size_t{16} << 20;
 
 struct StreamArguments {
