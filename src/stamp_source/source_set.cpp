@@ -1,5 +1,6 @@
 #include "stamp_source/source_set.h"
 
+#include <sys/mman.h>
 #include <sys/resource.h>
 
 #include <algorithm>
@@ -99,6 +100,16 @@ std::map<std::size_t, std::uint64_t> find_oversized_sources(std::span<const Rang
   return sizes;
 }
 
+/// Faults on small pages would cost as much as the decryption.
+std::shared_ptr<std::byte[]> allocate_storage(std::size_t size) {
+  constexpr std::size_t kHugePageSize = std::size_t{2} << 20;
+  std::shared_ptr<std::byte[]> storage(new std::byte[size]);
+  if (void* address = storage.get(); std::align(kHugePageSize, kHugePageSize, address, size)) {
+    ::madvise(address, size / kHugePageSize * kHugePageSize, MADV_HUGEPAGE);
+  }
+  return storage;
+}
+
 class ConcurrentSourceSet final : public SourceSet {
  public:
   explicit ConcurrentSourceSet(const SourceSetOptions& options)
@@ -156,7 +167,7 @@ class ConcurrentSourceSet final : public SourceSet {
       offsets.push_back(offsets.back() +
                         (oversized.contains(source_index) ? 0 : range->get_size()));
     }
-    const std::shared_ptr<std::byte[]> storage(new std::byte[offsets.back()]);
+    const std::shared_ptr<std::byte[]> storage = allocate_storage(offsets.back());
     const auto start_call = [&](std::size_t index, Deadline item_deadline, auto callback) {
       const auto& [source_index, range] = requests[index];
       const std::span bytes(storage.get() + offsets[index], storage.get() + offsets[index + 1]);
