@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import Any
 
 from programs import (
+    PROGRAM_DIRECTORY,
     SOURCE_DIRECTORY,
     Process,
     find_free_port,
@@ -58,6 +59,7 @@ class StreamCluster(contextlib.ExitStack):
         self.runtime_directory = runtime_directory
         self.hosts = [f"host{index}" for index in range(host_count)]
         self.certificates = directory / "certificates"
+        self.reader_path = directory / "curlewctl"  # It ends with the thread that starts it.
         self.start_ns = get_slice_start(time.time_ns())
         self.merger_options: list[object] = ["--takeover-timeout=1s"]
         self.publishers: dict[str, Process] = {}
@@ -65,15 +67,19 @@ class StreamCluster(contextlib.ExitStack):
         self.mergers: dict[int, Process] = {}
         self.servers: dict[str, contextlib.ExitStack] = {}
         self.writer_count = 0
-        names = ["hosts", *(f"merger{index}" for index in range(merger_count))]
+        names = [*self.hosts, *(f"merger{index}" for index in range(merger_count))]
         self.ports: dict[str, int] = {}
         while len(set(self.ports.values())) < len(names):
             self.ports = {name: find_free_port(socket.SOCK_STREAM) for name in names}
-        self.urls = [f"https://127.0.0.1:{self.ports[name]}/" for name in names[1:]]
+        self.urls = [f"https://127.0.0.1:{self.ports[name]}/" for name in names[host_count:]]
 
     def start_all(self) -> None:
         make_certificates(self.certificates)
-        lines = [f"{host} https://127.0.0.1:{self.ports['hosts']}/{host}\n" for host in self.hosts]
+        self.reader_path.write_text(
+            f'#!/bin/sh\nexec setpriv --pdeathsig KILL "{PROGRAM_DIRECTORY}/curlewctl" "$@"\n'
+        )
+        self.reader_path.chmod(0o755)
+        lines = [f"{host} https://127.0.0.1:{self.ports[host]}\n" for host in self.hosts]
         (self.directory / "sources").write_text("".join(lines))
         for host in self.hosts:
             (self.directory / "hosts" / host).mkdir(parents=True)
@@ -86,9 +92,9 @@ class StreamCluster(contextlib.ExitStack):
 
     def start_server(self, name: str) -> None:
         address = ("127.0.0.1", self.ports[name])
-        kind = "stamps" if name == "hosts" else "stream"
+        kind, root = ("stamps", f"hosts/{name}") if name in self.hosts else ("stream", name)
         block = build_server_block(
-            kind, self.directory / name, [f"127.0.0.1:{address[1]}"], self.certificates
+            kind, self.directory / root, [f"127.0.0.1:{address[1]}"], self.certificates
         )
         self.servers[name] = self.enter_context(contextlib.ExitStack())
         self.servers[name].enter_context(
@@ -154,7 +160,7 @@ class StreamCluster(contextlib.ExitStack):
     def run_follow(self, end_ns: int, *arguments: object) -> subprocess.CompletedProcess[str]:
         return run_program(
             *("curlewctl", "follow", *self.list_merger_options(), "--to", end_ns, *arguments),
-            timeout=120,
+            timeout=60,
         )
 
     def read_manifests(self, end_ns: int, *arguments: object) -> list[Any]:

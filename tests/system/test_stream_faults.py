@@ -7,18 +7,18 @@ import random
 import shutil
 import signal
 import subprocess
+import threading
 import time
 import urllib.request
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
+import curlew
 import numpy as np
 import pytest
 from curlew_daemon import Host, start_local_servers
-from programs import PROGRAM_DIRECTORY, pause_processes, stop_process, wait_until
+from programs import Value, pause_processes, stop_process, wait_until
 from stream_cluster import SLICE_NS, StreamCluster, get_slice_start
-
-import curlew
 
 SECOND_NS = 10**9
 
@@ -44,9 +44,23 @@ def follow_cluster(cluster: StreamCluster, **options: object) -> Iterator[curlew
         cluster.urls,
         ca_file=cluster.certificates / "ca.pem",
         cert_file=cluster.certificates / "client.pem",
-        curlewctl=PROGRAM_DIRECTORY / "curlewctl",
+        curlewctl=cluster.reader_path,
         **options,  # type: ignore[arg-type]
     )
+
+
+def run_in_background(function: Callable[[], Value]) -> concurrent.futures.Future[Value]:
+    """Unlike an executor's thread, this one does not keep a failed test from exiting."""
+    future: concurrent.futures.Future[Value] = concurrent.futures.Future()
+
+    def run_function() -> None:
+        try:
+            future.set_result(function())
+        except Exception as error:
+            future.set_exception(error)
+
+    threading.Thread(target=run_function, daemon=True).start()
+    return future
 
 
 def inject_fault(cluster: StreamCluster, kind: int, generator: random.Random) -> None:
@@ -66,7 +80,7 @@ def inject_fault(cluster: StreamCluster, kind: int, generator: random.Random) ->
         with pause_processes([process.pid]):
             continue_under_fault()
     elif kind < 7:
-        name = "hosts" if kind == 5 else f"merger{index}"
+        name = host if kind == 5 else f"merger{index}"
         cluster.stop_server(name)
         continue_under_fault()
         cluster.start_server(name)
@@ -98,8 +112,7 @@ def test_final_revisions_equal_the_batch_merge_after_every_kind_of_fault(
     seed = random.randrange(2**32)
     print(f"seed {seed}")
     generator = random.Random(seed)
-    pool = concurrent.futures.ThreadPoolExecutor(1)
-    reading = pool.submit(record_revisions)
+    reading = run_in_background(record_revisions)
     cluster.wait_for_slices(SECOND_NS)
     for kind in generator.sample(range(8), 8):
         inject_fault(cluster, kind, generator)
@@ -138,7 +151,7 @@ def test_slice_without_a_source_is_sealed_and_names_it_until_its_revision(
             lambda: has_metric('curlew_stream_source_missing_seconds{source="host1"}'), "the metric"
         )
         complete_batches = follow_cluster(cluster, from_ns=start_ns, to_ns=end_ns)
-        reading = concurrent.futures.ThreadPoolExecutor(1).submit(next, complete_batches)
+        reading = run_in_background(lambda: next(complete_batches))
         with pytest.raises(TimeoutError):
             reading.result(timeout=0.5)
     revised = next(
