@@ -25,22 +25,28 @@ from stream_servers import build_server_block, get_client_options, make_certific
 
 SLICE_NS = 200_000_000
 
-# It appends events until its input ends. A line of input is the time of an event to add.
+# It appends reads of the clock to one series, and stamps like those of packets to another, until
+# its input ends. A line of input is the time of a further stamp.
 WRITER_SCRIPT = f"""
 import itertools, select, sys
 sys.path.insert(0, {str(SOURCE_DIRECTORY / "python")!r})
 import curlew
 clock = curlew.Clock(sys.argv[1])
-with curlew.StampWriter(sys.argv[2], max_file_age_ns=700_000_000) as writer:
-    commands = open(0, "rb", buffering=0)
-    for event_id in itertools.count(int(sys.argv[3])):
-        if not select.select([commands], [], [], 0.002)[0]:
-            writer.append_event(clock, event_id)
-        elif line := commands.readline():
-            time_ns = int(line)
-            writer.append_stamp(curlew.Stamp(time_ns, time_ns - 20_000, time_ns + 20_000), event_id)
-        else:
+commands = open(0, "rb", buffering=0)
+with (
+    curlew.StampWriter(sys.argv[2] + "/feed.stamps", max_file_age_ns=700_000_000) as reads,
+    curlew.StampWriter(sys.argv[2] + "/packets.stamps", max_file_age_ns=900_000_000) as packets,
+):
+    for event_id in itertools.count(int(sys.argv[3]), 2):
+        if not select.select([commands], [], [], 0.004)[0]:
+            reads.append_event(clock, event_id)
+            line = (stamp := clock.now()) and stamp.time_ns - 300_000
+        elif not (line := commands.readline()):
             break
+        if line:
+            time_ns = int(line)
+            stamp = curlew.Stamp(time_ns, time_ns - 20_000, time_ns + 20_000)
+            packets.append_stamp(stamp, event_id + 1)
 """
 
 
@@ -115,7 +121,7 @@ class StreamCluster(contextlib.ExitStack):
 
     def start_writer(self, host: str) -> None:
         self.writer_count += 1
-        path = self.directory / "hosts" / host / "feed.stamps"
+        path = self.directory / "hosts" / host
         self.writers[host] = self.enter_context(
             start_program(
                 *(sys.executable, "-c", WRITER_SCRIPT, self.runtime_directory, path),

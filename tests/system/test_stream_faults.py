@@ -122,7 +122,7 @@ def test_final_revisions_equal_the_batch_merge_after_every_kind_of_fault(
     cluster.wait_for_output(end_ns, expected)
     reading.result(timeout=60)
     unfinished = [name for item in cluster.read_manifests(end_ns) for name in item["unfinished_files"]]
-    assert len(set(unfinished)) == 1
+    assert len(set(unfinished)) == 2
 
 
 def test_slice_without_a_source_is_sealed_and_names_it_until_its_revision(
@@ -223,7 +223,7 @@ def test_damage_at_a_source_or_a_merger_loses_no_event(cluster: StreamCluster) -
     cluster.wait_for_output(end_ns, expected)
     for index in range(3):
         cluster.kill_merger(index, empties_disk=True)
-    path = min((cluster.directory / "hosts/host1").glob("*.stamps"))
+    path = min((cluster.directory / "hosts/host1").glob("feed.*.stamps"))
     contents = path.read_bytes()
     middle = len(contents) // 2
     path.write_bytes(contents[: middle - 200] + bytes(400) + contents[middle + 200 :])
@@ -256,7 +256,7 @@ def test_npy_records_have_the_fields_and_values_of_the_batch_merge(cluster: Stre
     records = np.concatenate([batch.records for batch in batches])
     assert cluster.run_follow(to_ns, "--from", from_ns, "--wide", "-o", stream_path).returncode == 0
     assert np.array_equal(np.load(stream_path), records)
-    names = [f"{host}/feed.stamps" for host in cluster.hosts]
+    names = sorted(batches[-1].sources)
     records["source"] = [names.index(batches[-1].sources[index]) for index in records["source"]]
     assert records.dtype == expected.dtype
     assert np.array_equal(records, expected)
