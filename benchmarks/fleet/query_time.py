@@ -115,8 +115,8 @@ def measure_fleet(directory: Path, host_count: int) -> None:
 
         def has_scraped(condition: str, count: int) -> bool:
             time.sleep(2)
-            result = prometheus.query_api("query", query=f"count({condition})")["result"]
-            return bool(result) and int(result[0]["value"][1]) == count
+            data = prometheus.query_api("query", query=f"count({condition}) == {count}")
+            return bool(data and data["result"])
 
         wait_until(lambda: has_scraped("up == 1", host_count), "the scrapes", timeout=300)
         time.sleep(SCRAPE_INTERVAL_S)

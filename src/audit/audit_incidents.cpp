@@ -85,16 +85,16 @@ class HistoryObserver {
       observation_.hosts.push_back({.site = host.site});
       SiteCounts& counts = observation_.sites[host.site];
       ++counts.host_count;
+      // A server has a summary for each of its configurations.
+      std::map<std::string, Period> periods;
       for (const ServerSummary& server : host.servers) {
-        const auto add_change = [&](const Period& period, int change) {
-          if (!period.is_empty()) {
-            changes_.insert({period.begin, {&counts.poller_counts[server.name], change}});
-            changes_.insert({period.end, {&counts.poller_counts[server.name], -change}});
-          }
-        };
-        add_change(server.period, 1);
+        Period& period = periods.try_emplace(server.name, server.period).first->second;
+        period = period.extend_over(server.period);
+      }
+      for (const auto& [name, period] : periods) {
+        add_change(counts.poller_counts[name], period, 1);
         for (const Period& reboot : host.reboot_periods) {
-          add_change(reboot.intersect_with(server.period), -1);
+          add_change(counts.poller_counts[name], reboot.intersect_with(period), -1);
         }
       }
     }
@@ -136,6 +136,13 @@ class HistoryObserver {
   std::vector<const HostEpisode*> host_episodes;
 
  private:
+  void add_change(std::size_t& count, const Period& period, int change) {
+    if (!period.is_empty()) {
+      changes_.insert({period.begin, {&count, change}});
+      changes_.insert({period.end, {&count, -change}});
+    }
+  }
+
   std::span<const AuditedHost> hosts_;
   const std::vector<HostEpisode>& episodes_;
   std::size_t next_index_ = 0;

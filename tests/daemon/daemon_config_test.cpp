@@ -51,6 +51,20 @@ TEST_F(DaemonConfigTest, ReadsSettingsAndResolvesPathsAgainstTheFile) {
   EXPECT_TRUE(config.servers[1].association.use_interleaved_mode);
 }
 
+TEST_F(DaemonConfigTest, ReadsTheSiteAndTheSmallestDelayIncrease) {
+  const auto load_keys = [&](const std::string& keys) {
+    return load_text(keys + "\nserver = [{address = 'localhost'}]");
+  };
+  const DaemonConfig config = load_keys("site = ' Zürich 1 '\nmin_delay_increase = '2ms'").value();
+  EXPECT_EQ(config.site, "Zürich 1");
+  EXPECT_EQ(config.min_delay_increase, 2ms);
+  for (const std::string keys :
+       {"site = ''", R"(site = "a\nb")", "site = 1", "min_delay_increase = '1us'"}) {
+    EXPECT_THAT(load_keys(keys).error().message,
+                ContainsRegex(":1: " + keys.substr(0, keys.find(' '))));
+  }
+}
+
 TEST_F(DaemonConfigTest, PermitsOnlyProvedAnswersByDefault) {
   EXPECT_FALSE(
       load_text(R"(server = [{address = "localhost"}])").value().route_floors.is_enabled());

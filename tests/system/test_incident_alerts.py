@@ -1,11 +1,15 @@
 """The alert CurlewIncident, on the series of three sites."""
 
 import json
+import socket
 from collections.abc import Iterable
 from pathlib import Path
 
 import pytest
+from chrony import TOOLS_DIRECTORY
 from fleet_runs import SERVERS
+from namespaces import requires_mount_namespace, wrap_in_mounts
+from programs import build_command, find_free_port, run_program, start_program, wait_until
 from prometheus import ALERT_RULES, run_promtool
 
 HOSTS = [f"{site}{index}" for site in "abc" for index in range(4)]
@@ -115,3 +119,48 @@ def test_fires_once_for_each_cause(tmp_path: Path, name: str) -> None:
     document = {"rule_files": [str(ALERT_RULES)], "evaluation_interval": "5s", "tests": [test]}
     path.write_text(json.dumps(document))
     run_promtool("test", "rules", path)
+
+
+@requires_mount_namespace
+def test_alertmanager_mutes_the_effects_of_an_incident(tmp_path: Path) -> None:
+    causes = [
+        "CurlewIncident cause=detour site=a",
+        "CurlewIncident cause=wrong_server server=c1",
+        "CurlewIncident cause=cut_site site=d",
+    ]
+    effects = [
+        "CurlewRouteLonger server=b1 site=a",
+        "CurlewBoundWide site=a",
+        "CurlewServerWrong server=c1 site=b",
+        "CurlewServerUnreachable server=a1 site=d",
+    ]
+    others = [
+        "CurlewUnsynchronized site=a",
+        "CurlewBoundWide site=b",
+        "CurlewServerWrong server=c2 site=b",
+    ]
+    config = tmp_path / "alertmanager.yml"
+    rules = (ALERT_RULES.parent / "inhibit.yml").read_text()
+    config.write_text(f"route: {{receiver: none}}\nreceivers: [{{name: none}}]\n{rules}")
+    address = f"127.0.0.1:{find_free_port(socket.SOCK_STREAM)}"
+    amtool = (TOOLS_DIRECTORY / "bin/amtool", f"--alertmanager.url=http://{address}", "alert")
+
+    def list_unmuted_alerts() -> set[str]:
+        alerts = json.loads(run_program(*amtool, "query", "--output=json").stdout)
+        return {
+            " ".join(f"{key}={value}" for key, value in sorted(alert["labels"].items()))
+            for alert in alerts
+        }
+
+    command = build_command(
+        TOOLS_DIRECTORY / "bin/prometheus-alertmanager",
+        *(f"--config.file={config}", f"--storage.path={tmp_path}", "--cluster.listen-address="),
+        f"--web.listen-address={address}",
+    )
+    # Debian's build reads its templates from /usr/share.
+    with start_program(*wrap_in_mounts({TOOLS_DIRECTORY / "share": Path("/usr/share")}, command)):
+        wait_until(lambda: run_program(*amtool, "query").returncode == 0, "Alertmanager")
+        for alert in causes + effects + others:
+            assert run_program(*amtool, "add", *alert.split()).returncode == 0
+        expected = {f"alertname={alert}" for alert in causes + others}
+        wait_until(lambda: list_unmuted_alerts() == expected, "the inhibitions")
