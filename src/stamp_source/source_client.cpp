@@ -12,6 +12,8 @@ using std::chrono::steady_clock;
 
 constexpr std::size_t kMaxPageCountPerInterval = 16;
 constexpr std::size_t kMaxRenamedFileCount = 64;
+/// Limits the requests of all the callers that wait for one watermark.
+constexpr std::chrono::milliseconds kMinPollInterval{100};
 constexpr std::chrono::milliseconds kMinProbeDelay{250};
 constexpr std::chrono::milliseconds kMaxProbeDelay{8000};
 constexpr std::chrono::seconds kProbeTimeout{5};
@@ -52,10 +54,11 @@ void SourceClient::list_interval(const StreamInterval& interval, std::chrono::na
                                  SteadyTime deadline, Callback<SourceListing> callback) {
   const auto call =
       std::make_shared<ListingCall>(ListingCall{interval, deadline, std::move(callback)});
-  if (const std::scoped_lock lock(mutex_);
-      snapshot_ && snapshot_watermark_ns_ >= interval.end_ns &&
-      steady_clock::now() - snapshot_->request_time < max_age) {
-    call->snapshot = snapshot_;
+  if (const std::scoped_lock lock(mutex_); snapshot_) {
+    const auto age = steady_clock::now() - snapshot_->request_time;
+    if (age < max_age && (snapshot_watermark_ns_ >= interval.end_ns || age < kMinPollInterval)) {
+      call->snapshot = snapshot_;
+    }
   }
   call->snapshot ? decode_listing(call) : read_listing(call);
 }

@@ -51,9 +51,10 @@ class SourceSet {
   virtual ~SourceSet() = default;
 
   /// Returns what each source has for `interval` now, without waiting for its watermark. A cached
-  /// listing is used if its watermark has passed the interval and it is younger than `max_age`, so
-  /// a backlog takes few requests. Otherwise it takes one for a recent interval, and two for an old
-  /// one. An empty interval gives only the version, the watermark and the late changes.
+  /// listing that is younger than `max_age` is used for 100 ms, or if its watermark has passed the
+  /// interval, so a backlog takes few requests. Otherwise it takes one for a recent interval, and
+  /// two for an old one. An empty interval gives only the version, the watermark and the late
+  /// changes.
   [[nodiscard]] virtual std::vector<Result<SourceListing>> list_sources(
       std::span<const std::size_t> source_indexes, const StreamInterval& interval,
       std::chrono::nanoseconds max_age, Deadline deadline) = 0;
