@@ -11,6 +11,8 @@ namespace {
 /// The most that one file gets in a batch, so that one source's backlog cannot crowd out the
 /// others.
 constexpr std::uint64_t kMaxFileBatchSize = 16 << 20;
+/// The transfers of a batch share the merger's network.
+constexpr Duration kTimeoutPerByte{5};
 
 stamp_format::DecodeStatus check_block(stamp_format::Bytes bytes,
                                        const stamp_format::FileHeader& file, std::uint64_t offset,
@@ -34,14 +36,6 @@ bool is_unfinished(const NewBlocks& blocks) {
 }
 
 }  // namespace
-
-SourceSet::Deadline get_source_deadline(Duration timeout, std::size_t request_count,
-                                        std::uint64_t byte_count) {
-  constexpr Duration kRequestTime = std::chrono::microseconds{250};
-  constexpr Duration kByteTime{10};
-  return std::chrono::steady_clock::now() + timeout + request_count * kRequestTime +
-         byte_count * kByteTime;
-}
 
 std::deque<BlockBuffer::PieceRequest> BlockBuffer::select_batch(
     std::span<const NewBlocks> blocks) const {
@@ -79,7 +73,8 @@ Result<> BlockBuffer::fetch_blocks(std::span<NewBlocks> blocks) {
       requests.push_back({blocks[request.file_index].source_index, &request.range});
       byte_count += request.range.get_size();
     }
-    const auto deadline = get_source_deadline(timeout_, requests.size(), byte_count);
+    const auto deadline =
+        std::chrono::steady_clock::now() + timeout_ + byte_count * kTimeoutPerByte;
     FetchedRanges fetched = sources_.fetch_ranges(requests, byte_count, deadline);
     const bool has_timed_out = std::chrono::steady_clock::now() >= deadline;
     // The first batch stays in memory, so two are in memory at most.
@@ -93,7 +88,7 @@ Result<> BlockBuffer::fetch_blocks(std::span<NewBlocks> blocks) {
         CURLEW_RETURN_IF_ERROR(add_piece(batch[index], *bytes, stays_in_memory, file_blocks));
       } else {
         file_blocks.error = bytes.error().message;
-        file_blocks.has_timed_out = has_timed_out;
+        file_blocks.has_timed_out = has_timed_out && bytes.error().kind == ErrorKind::kFailure;
       }
     }
     if (stays_in_memory) {

@@ -11,10 +11,6 @@
 
 namespace curlew {
 
-/// Returns when a batch of requests to the sources times out. It allows for the merger's own work.
-[[nodiscard]] SourceSet::Deadline get_source_deadline(Duration timeout, std::size_t request_count,
-                                                      std::uint64_t byte_count);
-
 /// Holds the new blocks of one revision: in memory up to a limit, and beyond it in a temporary
 /// file. It keeps only whole blocks with valid checksums, and none after a file's first failure.
 class BlockBuffer {

@@ -17,7 +17,7 @@ void join_source(MergedSource& source, const MergedSource& other) {
   }
   for (const MergedFile& other_file : other.files) {
     if (MergedFile& file = source.get_file(other_file.id);
-        other_file.end_offset > file.end_offset) {
+        other_file.get_progress() > file.get_progress()) {
       file = other_file;
     }
   }
@@ -63,7 +63,7 @@ bool SliceManifest::includes_events(const SliceManifest& other) const {
     const MergedSource* source = find_source(other_source.name);
     return std::ranges::all_of(other_source.files, [source](const MergedFile& other_file) {
       const MergedFile* file = source != nullptr ? source->find_file(other_file.id) : nullptr;
-      return file != nullptr && file->end_offset >= other_file.end_offset;
+      return file != nullptr && file->get_progress() >= other_file.get_progress();
     });
   });
 }

@@ -27,7 +27,14 @@ struct MergedFile {
   std::string name;  ///< Without ".open".
   std::uint64_t begin_offset = 0;
   std::uint64_t end_offset = 0;
+  std::uint64_t byte_count = 0;   ///< Of the merged blocks, which need not be adjacent.
   std::uint64_t event_count = 0;  ///< In the slice.
+
+  /// Orders two revisions of the file. The offset alone would do, unless a source with a gap has
+  /// omitted a damaged block.
+  [[nodiscard]] std::pair<std::uint64_t, std::uint64_t> get_progress() const {
+    return {byte_count, end_offset};
+  }
 
   bool operator==(const MergedFile&) const = default;
 };

@@ -7,7 +7,6 @@
 #include "common/duration_text.h"
 #include "common/system_clock.h"
 #include "common/time_text.h"
-#include "merger/block_buffer.h"
 #include "merger/merger_metrics.h"
 #include "merger/slice_builder.h"
 
@@ -24,7 +23,7 @@ constexpr std::size_t kJobCount = 4;
 constexpr milliseconds kTickInterval{10};
 constexpr milliseconds kPeerPollInterval{100};
 constexpr milliseconds kHeartbeatInterval{200};
-constexpr std::chrono::seconds kRetentionInterval{10};
+constexpr std::chrono::seconds kRetentionInterval{2};
 
 std::int64_t read_time_ns() { return read_system_clock().time_since_epoch().count(); }
 
@@ -62,9 +61,11 @@ class ThreadedMerger final : public MergerService {
     CURLEW_RETURN_IF_ERROR(publish_status());
     start_timer(kTickInterval, &ThreadedMerger::advance_time);
     start_timer(kPeerPollInterval, &ThreadedMerger::poll_peers);
-    start_timer(kPeerPollInterval, &ThreadedMerger::poll_sources);
     start_timer(kHeartbeatInterval, &ThreadedMerger::publish_status);
     start_timer(kRetentionInterval, &ThreadedMerger::apply_retention);
+    // Concurrent jobs would each open their own connection to every source.
+    CURLEW_RETURN_IF_ERROR(poll_sources());
+    start_timer(kPeerPollInterval, &ThreadedMerger::poll_sources);
     for (std::size_t index = 0; index < kJobCount; ++index) {
       threads_.emplace_back([this] { run_jobs(); });
     }
@@ -207,7 +208,7 @@ class ThreadedMerger final : public MergerService {
     lock.unlock();
     observe_listings(indexes, source_set_->list_sources(
                                   indexes, {}, Duration{},
-                                  get_source_deadline(options_.source_timeout, indexes.size(), 0)));
+                                  std::chrono::steady_clock::now() + options_.source_timeout));
     return {};
   }
 

@@ -26,7 +26,7 @@ void visit_fields(MaybeConst<StreamInterval> auto& interval, auto& visitor) {
 
 void visit_fields(MaybeConst<MergedFile> auto& file, auto& visitor) {
   visitor(file.id.writer_id, file.id.file_index, file.name, file.begin_offset, file.end_offset,
-          file.event_count);
+          file.byte_count, file.event_count);
 }
 
 void visit_fields(MaybeConst<MergedSource> auto& source, auto& visitor) {

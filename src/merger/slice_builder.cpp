@@ -70,7 +70,7 @@ std::vector<Result<SourceListing>> SliceBuilder::list_sources(
   const auto list_now = [this](std::span<const std::size_t> indexes) {
     auto listings = context_.source_set->list_sources(
         indexes, job_.interval, has_revision_ ? Duration{} : kMaxListingAge,
-        get_source_deadline(context_.source_timeout, indexes.size(), 0));
+        std::chrono::steady_clock::now() + context_.source_timeout);
     context_.observe_listings(indexes, listings);
     return listings;
   };

@@ -12,7 +12,9 @@ constexpr std::int64_t kMaxRetryDelayNs = 8 * kSecondNs;
 constexpr std::int64_t kPeerRetryDelayNs = 2 * kSecondNs;
 constexpr std::int64_t kMaxPartialRetryDelayNs = 300 * kSecondNs;
 constexpr std::int64_t kIdlePollIntervalNs = 3 * kSecondNs;
-constexpr std::int64_t kWaitingPollIntervalNs = kSecondNs / 4;
+constexpr std::int64_t kBusyPollIntervalNs = 15 * kSecondNs;
+constexpr std::int64_t kMinPollIntervalNs = kSecondNs / 4;
+constexpr std::int64_t kMaxWaitingPollRate = 1000;  ///< Listings a second.
 /// A peer that has heartbeats loses its slices after this many takeover timeouts without progress.
 constexpr std::int64_t kStallTimeoutFactor = 5;
 
@@ -187,11 +189,18 @@ void SliceScheduler::release_waiting_slices(SourceProgress& source, std::int64_t
 }
 
 std::vector<std::size_t> SliceScheduler::list_sources_to_poll() const {
+  // Each new slice lists all sources, and a listing costs as much as merging 3,000 events.
+  const bool has_new_slices = get_next_slice() < options_.slices.end;
+  const std::int64_t idle_interval_ns = has_new_slices ? kBusyPollIntervalNs : kIdlePollIntervalNs;
+  const std::int64_t waiting_count = std::ranges::count_if(
+      sources_, [](const SourceProgress& source) { return !source.waiting_slices.is_empty(); });
+  const std::int64_t waiting_interval_ns =
+      std::max(kMinPollIntervalNs, waiting_count * kSecondNs / kMaxWaitingPollRate);
   std::vector<std::size_t> indexes;
   for (std::size_t index = 0; index < sources_.size(); ++index) {
     const SourceProgress& source = sources_[index];
     if (elapsed_ns_ - source.contact_time_ns >=
-        (source.waiting_slices.is_empty() ? kIdlePollIntervalNs : kWaitingPollIntervalNs)) {
+        (source.waiting_slices.is_empty() ? idle_interval_ns : waiting_interval_ns)) {
       indexes.push_back(index);
     }
   }

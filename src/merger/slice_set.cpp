@@ -15,6 +15,10 @@ void SliceSet::insert_range(SliceRange range) {
     next = ranges_.erase(std::prev(next));
   }
   ranges_.emplace(range.begin, range.end);
+  limit_range_count();
+}
+
+void SliceSet::limit_range_count() {
   if (ranges_.size() > max_range_count_) {
     const auto get_gap = [](auto entry) { return entry->first - std::prev(entry)->second; };
     auto closest = std::next(ranges_.begin());
@@ -30,7 +34,7 @@ void SliceSet::erase_range(SliceRange range) {
   while (range.begin < range.end) {
     const auto next = ranges_.lower_bound(range.end);
     if (next == ranges_.begin() || std::prev(next)->second <= range.begin) {
-      return;
+      break;
     }
     const auto [begin, end] = *std::prev(next);
     ranges_.erase(begin);
@@ -41,6 +45,7 @@ void SliceSet::erase_range(SliceRange range) {
       ranges_.emplace(range.end, end);
     }
   }
+  limit_range_count();
 }
 
 bool SliceSet::move_prefix(std::int64_t end, SliceSet& target) {

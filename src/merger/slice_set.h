@@ -17,7 +17,7 @@ struct SliceRange {
 /// A set of slice indexes in bounded memory. It may gain further indexes, and never loses one.
 class SliceSet {
  public:
-  /// Past `max_range_count` ranges, an insertion fills the smallest gap.
+  /// Past `max_range_count` ranges, it fills the smallest gap.
   explicit SliceSet(std::size_t max_range_count = 1024) : max_range_count_(max_range_count) {}
 
   void insert_range(SliceRange range);
@@ -31,6 +31,8 @@ class SliceSet {
   [[nodiscard]] const std::map<std::int64_t, std::int64_t>& get_ranges() const { return ranges_; }
 
  private:
+  void limit_range_count();
+
   std::size_t max_range_count_;
   std::map<std::int64_t, std::int64_t> ranges_;
 };

@@ -12,6 +12,24 @@ namespace {
 /// many requests.
 constexpr std::size_t kMinRefreshedVersionCount = 16;
 
+std::uint64_t count_bytes_before(std::span<const ListedRange> ranges, std::uint64_t offset) {
+  std::uint64_t byte_count = 0;
+  for (const ListedRange& range : ranges) {
+    byte_count += std::clamp(offset, range.begin_offset, range.end_offset) - range.begin_offset;
+  }
+  return byte_count;
+}
+
+/// Returns whether `listing` has blocks before a merged offset that were not merged. That happens
+/// only if the source had a gap, and was then repaired.
+bool has_skipped_blocks(const MergedSource& source, const SourceListing& listing) {
+  return std::ranges::any_of(source.files, [&listing](const MergedFile& file) {
+    const auto ranges = std::ranges::equal_range(
+        listing.ranges, file.id, {}, [](const ListedRange& range) { return range.file.get_id(); });
+    return count_bytes_before(ranges, file.end_offset) > file.byte_count;
+  });
+}
+
 /// One attempt to update a slice from a fixed set of revisions.
 class SliceUpdate {
  public:
@@ -79,7 +97,7 @@ class SliceUpdate {
           const MergedSource* base_source = base.manifest->find_source(source.name);
           const MergedFile* base_file =
               base_source != nullptr ? base_source->find_file(file.id) : nullptr;
-          return base_file != nullptr && base_file->end_offset == file.end_offset;
+          return base_file != nullptr && base_file->get_progress() == file.get_progress();
         })->files.push_back({source.name, file.id});
       }
     }
@@ -132,7 +150,9 @@ class SliceUpdate {
         continue;
       }
       const MergedSource& source = get_source(sources_[source_index].name);
-      for (ListedRange& range : listings_[position]->ranges) {
+      SourceListing& listing = *listings_[position];
+      listing.has_gap = listing.has_gap || has_skipped_blocks(source, listing);
+      for (ListedRange& range : listing.ranges) {
         const MergedFile* file = source.find_file(range.file.get_id());
         range.begin_offset = std::max(range.begin_offset, file != nullptr ? file->end_offset : 0);
         if (range.begin_offset >= range.end_offset) {
@@ -158,6 +178,7 @@ class SliceUpdate {
           file.begin_offset = first_range.begin_offset;
         }
         file.end_offset = blocks.end_offset;
+        file.byte_count += count_bytes_before(blocks.ranges, blocks.end_offset);
       }
       if (!merged || blocks.end_offset < blocks.ranges.back().end_offset) {
         SourceOutcome& outcome = get_outcome(blocks.source_index);

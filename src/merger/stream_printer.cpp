@@ -50,6 +50,7 @@ std::string format_manifest_json(const FollowedSlice& slice) {
                        {"file_index", file.id.file_index},
                        {"begin_offset", file.begin_offset},
                        {"end_offset", file.end_offset},
+                       {"byte_count", file.byte_count},
                        {"event_count", file.event_count}});
     }
   }

@@ -1,0 +1,72 @@
+#include "merger/slice_scheduler.h"
+
+#include <gmock/gmock.h>
+
+#include "stream_model.h"
+
+namespace curlew::stream_model {
+namespace {
+
+/// Merger 0 of 4. Its peers keep up with it, unless a test changes their statuses.
+class SliceSchedulerTest : public testing::Test {
+ protected:
+  /// Returns the number of new slices that it has merged for each slice index modulo 4.
+  std::array<int, 4> run_ticks(int tick_count, const std::function<void(MergerStatus&)>& fault) {
+    std::array<int, 4> counts{};
+    for (int tick = 0; tick < tick_count; ++tick) {
+      now_ns_ += kTickNs;
+      const SourceListing listing{.watermark_ns = now_ns_};
+      scheduler_.observe_source(0, &listing);
+      for (std::uint32_t index = 1; index < 4; ++index) {
+        MergerStatus status = scheduler_.update_status();
+        status.merger_index = index;
+        status.changes.clear();
+        if (index == 1) {
+          fault(status);
+        }
+        scheduler_.observe_peer(index, &status);
+      }
+      scheduler_.advance_time(now_ns_);
+      while (const std::optional<SliceJob> job = scheduler_.start_job()) {
+        counts.at(job->slice_index % 4) +=
+            job->kind == JobKind::kNew && merged_slices_.insert(job->slice_index).second ? 1 : 0;
+        scheduler_.finish_job(*job, {});
+      }
+    }
+    return counts;
+  }
+
+  std::set<std::int64_t> merged_slices_;
+  std::int64_t now_ns_ = kStartNs;
+  SliceScheduler scheduler_{{.grid = kGrid,
+                             .slices = {kFirstSlice, kStreamLimit},
+                             .merger_count = 4,
+                             .takeover_timeout_ns = 10 * kTickNs},
+                            1};
+};
+
+TEST_F(SliceSchedulerTest, MergesOnlyItsOwnSlicesAlsoAcrossAPauseOfItself) {
+  EXPECT_THAT(run_ticks(240, [](MergerStatus&) {}), testing::ElementsAre(12, 0, 0, 0));
+  now_ns_ += 235 * kTickNs;
+  scheduler_.advance_time(now_ns_);
+  EXPECT_THAT(run_ticks(5, [](MergerStatus&) {}), testing::ElementsAre(12, 0, 0, 0));
+}
+
+TEST_F(SliceSchedulerTest, TakesAnEqualShareOfAPeerThatIsDeadStalledCutOffOrMisconfigured) {
+  const std::vector<std::function<void(MergerStatus&)>> faults{
+      [](MergerStatus& status) { status.heartbeat_count = 0; }, [](MergerStatus&) {},
+      [](MergerStatus& status) { status.reachable_source_count = 0; },
+      [](MergerStatus& status) { status.merger_count = 5; }};
+  for (const auto& fault : faults) {
+    const std::int64_t next_slice = kGrid.get_slice_index(now_ns_);
+    const auto stop_peer = [&](MergerStatus& status) {
+      status.next_slice = next_slice;
+      fault(status);
+    };
+    EXPECT_THAT(run_ticks(240, stop_peer), testing::ElementsAre(12, 4, 0, 0));
+    EXPECT_THAT(run_ticks(60, [](MergerStatus&) {}), testing::ElementsAre(3, 0, 0, 0));
+  }
+}
+
+}  // namespace
+}  // namespace curlew::stream_model

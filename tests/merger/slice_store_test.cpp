@@ -1,0 +1,113 @@
+#include "merger/slice_store.h"
+
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "merger/record_codec.h"
+#include "support/fixture_file.h"
+#include "support/fsync_hook.h"
+#include "support/temporary_directory.h"
+
+namespace curlew {
+namespace {
+
+const SliceManifest kManifest{
+    .interval = {1'800'000'000'000'000'000, 1'800'000'000'500'000'000},
+    .revision = 2,
+    .data = {0x1234, 5000, 77, {900, 800, 30, 20, 40'000, 50'000}},
+    .sources = {{"a", SourceState::kComplete, {5, 6}, {{{7, 8}, "f.stamps", 128, 9000, 4000, 900}}},
+                {"b", SourceState::kGap, {1, 0}, {}, {"g.00000001.open.stamps"}},
+                {"c"}}};
+const MergerStatus kStatus{{500'000'000}, 1,    3,    99,   12,
+                           1000,          1020, 4000, true, {{1, {1003, 1004}}}};
+const StreamSettings kSettings{{500'000'000}, 1000, {{.name = "a", .lifetime = {5, 6}}}};
+
+template <typename Record>
+void check_fixture(const std::string& name, const Record& expected) {
+  const Bytes bytes = read_fixture("merger/fixtures/" + name);
+  EXPECT_EQ(decode_stream_record<Record>(bytes, name), expected);
+  EXPECT_EQ(decode_stream_record<Record>(encode_stream_record(expected), name), expected);
+  for (std::size_t offset = 0; offset < bytes.size(); ++offset) {
+    EXPECT_FALSE(decode_stream_record<Record>(ByteView(bytes).first(offset), name));
+    Bytes damaged = bytes;
+    damaged[offset] ^= 0x21;
+    EXPECT_EQ(decode_stream_record<Record>(damaged, name).value_or(expected), expected);
+  }
+}
+
+TEST(StreamRecordTest, ReadsVersion1AndRejectsDamage) {
+  check_fixture("manifest-v1", kManifest);
+  check_fixture("status-v1", kStatus);
+  check_fixture("settings-v1", kSettings);
+}
+
+class SliceStoreTest : public testing::Test {
+ protected:
+  static constexpr std::int64_t kSlice = 5999;
+
+  SliceStoreTest() { EXPECT_TRUE(store_.write_settings(kSettings)); }
+
+  Result<SliceManifest> store_revision(std::uint64_t revision, std::int64_t slice = kSlice) {
+    TemporaryData data = store_.create_temporary_data().value();
+    EXPECT_TRUE(data.append_bytes(std::as_bytes(std::span("events"))));
+    const SliceManifest manifest{.revision = revision, .data = data.get_data()};
+    CURLEW_RETURN_IF_ERROR(store_.store_revision(slice, manifest, &data));
+    return manifest;
+  }
+
+  [[nodiscard]] std::filesystem::path get_path(const std::string& name) const {
+    return directory_.get_path() / name;
+  }
+
+  TemporaryDirectory directory_;
+  SliceStore store_ = SliceStore::open_directory(directory_.get_path()).value();
+};
+
+TEST_F(SliceStoreTest, SyncsTheDataTheManifestAndTheirNamesBeforeTheManifestIsVisible) {
+  FsyncHook hook;
+  const SliceManifest manifest = store_revision(1).value();
+  EXPECT_THAT(hook.paths,
+              testing::ElementsAre(get_path(fmt::format(".temporary/{:016x}", manifest.data.id)),
+                                   get_path("slices/5/5999.manifest.next"), get_path("slices/5"),
+                                   get_path("slices"), get_path("slices/5")));
+  hook.error_number = EIO;
+  EXPECT_FALSE(store_revision(2));
+  SliceManifest same_data = manifest;
+  same_data.revision = 2;
+  EXPECT_FALSE(store_.store_revision(kSlice, same_data, nullptr));
+  EXPECT_EQ(read_stream_record<SliceManifest>(get_path(get_manifest_name(kSlice))).value(),
+            manifest);
+}
+
+TEST_F(SliceStoreTest, RepeatsARenameThatAPowerLossUndid) {
+  const SliceManifest manifest = store_revision(1).value();
+  const std::filesystem::path path = get_path(get_manifest_name(kSlice));
+  rename(path, path.string() + ".next");
+  EXPECT_EQ(store_.read_manifest(kSlice).value(), manifest);
+  std::ofstream(path.string() + ".next") << "torn";
+  EXPECT_EQ(store_.read_manifest(kSlice).value(), manifest);
+}
+
+TEST_F(SliceStoreTest, RemovesReplacedDataAndExpiredGroups) {
+  const SliceManifest replaced = store_revision(1).value();
+  const SliceManifest manifest = store_revision(2).value();
+  const SliceManifest later = store_revision(1, kSlice + 1).value();
+  EXPECT_FALSE(exists(get_path(get_data_name(kSlice, replaced.data))));
+  ASSERT_TRUE(store_.remove_expired_slices(kSlice));
+  EXPECT_EQ(store_.read_manifest(kSlice).value(), manifest);
+  ASSERT_TRUE(store_.remove_expired_slices(kSlice + 1));
+  EXPECT_FALSE(exists(get_path("slices/5")));
+  EXPECT_EQ(store_.read_manifest(kSlice + 1).value(), later);
+}
+
+TEST_F(SliceStoreTest, RefusesASecondMergerAndADirectoryWithOtherFiles) {
+  EXPECT_THAT(SliceStore::open_directory(directory_.get_path()).error().message,
+              testing::HasSubstr("another merger uses"));
+  ASSERT_TRUE(store_revision(1));
+  EXPECT_THAT(SliceStore::open_directory(get_path("slices")).error().message,
+              testing::HasSubstr("no settings of a merger"));
+}
+
+}  // namespace
+}  // namespace curlew

@@ -1,0 +1,99 @@
+"""Tests one merger on finished files in directories: its memory, its retention and its errors."""
+
+import json
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+from programs import build_command, measure_command, run_program, start_program, wait_until
+
+START_NS = 1_700_000_010 * 10**9
+SOURCE_COUNT = 8
+
+
+def generate_sources(directory: Path, rate: float, duration: str) -> list[object]:
+    """Returns the workload's options."""
+    workload = ["--source-count", SOURCE_COUNT, "--rate", rate, "--start-ns", START_NS]
+    result = run_program(
+        *("stream_load", *workload, "generate", directory / "hosts", "--threads=2"),
+        *("--local-count", SOURCE_COUNT, "--duration", duration),
+    )
+    assert result.returncode == 0, result.stderr
+    lines = [f'host{index:04} "{directory}/hosts/{index}"\n' for index in range(SOURCE_COUNT)]
+    (directory / "sources").write_text("".join(lines))
+    return workload
+
+
+def list_arguments(directory: Path, *arguments: object) -> list[object]:
+    return [
+        *("stream", "--sources", directory / "sources", "--output-dir", directory / "output"),
+        *("--from", START_NS, "--threads=2", *arguments),
+    ]
+
+
+def test_slice_far_above_the_memory_limit_is_merged_within_it(tmp_path: Path) -> None:
+    workload = generate_sources(tmp_path, 40e6, "1s")
+    input_mib = sum(path.stat().st_size for path in tmp_path.glob("hosts/*/*.stamps")) / 2**20
+    end_ns = START_NS + 10**9
+    arguments = list_arguments(tmp_path, "--slice-length=1s", "--max-memory-mib=16", "--to", end_ns)
+    # The program itself takes about 25 MiB.
+    assert measure_command(build_command("curlewctl", *arguments)).memory_mib < 64 < input_mib
+    with start_program(
+        *("curlewctl", "follow", "--merger", tmp_path / "output", "--to", end_ns),
+        *("--format=npy", "--no-header"),
+        stdout=subprocess.PIPE,
+    ) as reader:
+        check = run_program(
+            *("stream_load", *workload, "check", "--from-ns", START_NS, "--to-ns", end_ns),
+            stdin=reader.stdout,
+        )
+        assert (check.returncode, reader.wait()) == (0, 0), check.stderr
+    assert sum(json.loads(check.stdout)["counts_by_latency_ms"].values()) > 39e6
+    shutil.rmtree(tmp_path)
+
+
+def test_retention_deletes_slices_and_the_reader_says_so(tmp_path: Path) -> None:
+    generate_sources(tmp_path, 1000, "1s")
+    arguments = list_arguments(tmp_path, "--to", START_NS + 10**9)
+    assert run_program("curlewctl", *arguments).returncode == 0
+    slices = tmp_path / "output/slices"
+    assert len(list(slices.glob("*/*.manifest"))) == 2
+    with start_program("curlewctl", *list_arguments(tmp_path, "--retention=1s")):
+        group = slices / str(START_NS // 500_000_000 // 1000)
+        wait_until(lambda: not group.exists(), "the deletion of expired slices")
+    result = run_program("curlewctl", "follow", "--merger", slices.parent, "--from", START_NS)
+    assert result.returncode == 2
+    assert "the stream starts at" in result.stderr
+
+
+@pytest.mark.parametrize(
+    ("argument", "added_line", "message"),
+    [
+        ("--slice-length=1s", "", "has slices of 500ms"),
+        ("--copies=1", "new /new\n", "source new is new"),
+        ("--index=1", "", "--index must be below"),
+        ("--merger=https://user:secret@127.0.0.1:1/", "", "password"),
+    ],
+)
+def test_incompatible_restart_is_refused(
+    tmp_path: Path, argument: str, added_line: str, message: str
+) -> None:
+    generate_sources(tmp_path, 1000, "1s")
+    arguments = list_arguments(tmp_path, "--to", START_NS + 10**9)
+    assert run_program("curlewctl", *arguments).returncode == 0
+    with (tmp_path / "sources").open("a") as file:
+        file.write(added_line)
+    result = run_program("curlewctl", *arguments, argument, timeout=60)
+    assert result.returncode == 2
+    assert message in result.stderr
+    assert "secret" not in result.stderr
+
+
+def test_merger_whose_disk_is_full_exits_and_shows_no_slice(tmp_path: Path) -> None:
+    generate_sources(tmp_path, 1e6, "1s")
+    command = build_command("curlewctl", *list_arguments(tmp_path, "--to", START_NS + 10**9))
+    result = run_program("/usr/bin/prlimit", "--fsize=100000", *command, timeout=60)
+    assert result.returncode == 1
+    assert "cannot write" in result.stderr
+    assert not list(tmp_path.glob("output/slices/*/*"))
