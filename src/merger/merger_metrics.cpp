@@ -74,8 +74,11 @@ void add_merger_metrics(const SliceScheduler& scheduler, const MergerCounters& c
   list.add_sample("stream_events_total", "Events merged, once for each revision",
                   counters.event_count);
   list.add_sample("stream_bytes_total", "Bytes of the merged revisions", counters.byte_count);
-  list.add_sample("stream_merge_seconds_total", "Time in which a merge was running",
-                  counters.merge_time);
+  for (std::size_t index = 0; index < PhaseTimes::kNames.size(); ++index) {
+    list.add_sample("stream_phase_seconds_total", "Time of the finished jobs, several at once",
+                    counters.phase_times.get_duration(index),
+                    {{"phase", std::string(PhaseTimes::kNames.at(index))}});
+  }
   list.add_sample("stream_source_errors_total", "Failures to list or read a source for a slice",
                   counters.source_error_count);
   list.add_sample("stream_read_errors_total", "Stored revisions that could not be read",

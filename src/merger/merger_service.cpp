@@ -262,10 +262,8 @@ class ThreadedMerger final : public MergerService {
     waiting_merges_.erase(ticket);
     is_merging_ = true;
     lock.unlock();
-    const auto start_time = std::chrono::steady_clock::now();
     merge();
     lock.lock();
-    counters_.merge_time += std::chrono::steady_clock::now() - start_time;
     is_merging_ = false;
     merge_condition_.notify_all();
   }
@@ -279,11 +277,13 @@ class ThreadedMerger final : public MergerService {
         continue;
       }
       lock.unlock();
+      PhaseTimes phase_times;
       const Result<SliceOutcome> outcome = [&] {
-        SliceBuilder builder(context_, *job);
+        SliceBuilder builder(context_, *job, phase_times);
         return update_slice(*job, options_.sources, builder);
       }();
       lock.lock();
+      counters_.phase_times.add_times(phase_times);
       stop_on_error(outcome);
       if (outcome) {
         scheduler_->finish_job(*job, *outcome);

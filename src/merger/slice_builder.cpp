@@ -39,6 +39,7 @@ RevisionList SliceBuilder::fetch_revisions() {
                           {context_.merger_index, true, std::move(**manifest)});
   }
   has_revision_ = !list.revisions.empty();
+  phase_times_.finish_phase(JobPhase::kPeers);
   return list;
 }
 
@@ -55,6 +56,7 @@ Result<std::string> SliceBuilder::load_data(const StoredRevision& revision) {
   if (problem.empty()) {
     temporary_data_.emplace(data.id, std::move(file));
   }
+  phase_times_.finish_phase(JobPhase::kPeers);
   return problem;
 }
 
@@ -93,6 +95,7 @@ std::vector<Result<SourceListing>> SliceBuilder::list_sources(
       listings[*position++] = std::move(listing);
     }
   }
+  phase_times_.finish_phase(JobPhase::kList);
   return listings;
 }
 
@@ -148,12 +151,15 @@ Result<std::optional<MergedData>> SliceBuilder::merge_revision(std::span<const M
   }
   CURLEW_ASSIGN_OR_RETURN(TemporaryData output, context_.store->create_temporary_data());
   Result<SliceResult> result;
+  phase_times_.finish_phase(JobPhase::kFetch);
   context_.run_merge(job_, [&] {
+    phase_times_.finish_phase(JobPhase::kQueue);
     result = merge_slice(request, [&output](stamp_format::Bytes bytes) {
       output.start_writeback();
       return output.append_bytes(bytes);
     });
   });
+  phase_times_.finish_phase(JobPhase::kMerge);
   CURLEW_RETURN_IF_ERROR(result);
   bool has_progress = bases.size() != 1;
   for (std::size_t index = 0; index < input_blocks.size(); ++index) {
@@ -180,8 +186,10 @@ Result<std::optional<MergedData>> SliceBuilder::merge_revision(std::span<const M
 
 Result<> SliceBuilder::store_revision(const SliceManifest& manifest) {
   const auto data = temporary_data_.find(manifest.data.id);
-  return context_.store->store_revision(job_.slice_index, manifest,
-                                        data != temporary_data_.end() ? &data->second : nullptr);
+  Result<> result = context_.store->store_revision(
+      job_.slice_index, manifest, data != temporary_data_.end() ? &data->second : nullptr);
+  phase_times_.finish_phase(JobPhase::kStore);
+  return result;
 }
 
 }  // namespace curlew

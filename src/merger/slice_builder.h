@@ -4,6 +4,7 @@
 #include <map>
 #include <mutex>
 
+#include "merger/merger_metrics.h"
 #include "merger/merger_set.h"
 #include "merger/slice_store.h"
 #include "stamp_source/source_set.h"
@@ -33,7 +34,8 @@ struct BuilderContext {
 /// Performs the I/O of one job.
 class SliceBuilder final : public SliceIo {
  public:
-  SliceBuilder(const BuilderContext& context, const SliceJob& job) : context_(context), job_(job) {}
+  SliceBuilder(const BuilderContext& context, const SliceJob& job, PhaseTimes& phase_times)
+      : context_(context), job_(job), phase_times_(phase_times) {}
 
   RevisionList fetch_revisions() override;
   Result<std::string> load_data(const StoredRevision& revision) override;
@@ -49,6 +51,7 @@ class SliceBuilder final : public SliceIo {
 
   const BuilderContext& context_;
   const SliceJob& job_;
+  PhaseTimes& phase_times_;
   bool has_revision_ = false;
   /// Downloaded and merged data, by SliceData::id.
   std::map<std::uint64_t, TemporaryData> temporary_data_;

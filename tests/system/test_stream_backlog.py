@@ -33,7 +33,7 @@ def list_arguments(directory: Path, *arguments: object) -> list[object]:
 
 
 def test_slice_far_above_the_memory_limit_is_merged_within_it(tmp_path: Path) -> None:
-    workload = generate_sources(tmp_path, 40e6, "1s")
+    workload = generate_sources(tmp_path, 80e6, "1s")
     input_mib = sum(path.stat().st_size for path in tmp_path.glob("hosts/*/*.stamps")) / 2**20
     end_ns = START_NS + 10**9
     arguments = list_arguments(tmp_path, "--slice-length=1s", "--max-memory-mib=16", "--to", end_ns)
@@ -49,7 +49,7 @@ def test_slice_far_above_the_memory_limit_is_merged_within_it(tmp_path: Path) ->
             stdin=reader.stdout,
         )
         assert (check.returncode, reader.wait()) == (0, 0), check.stderr
-    assert sum(json.loads(check.stdout)["counts_by_latency_ms"].values()) > 39e6
+    assert sum(json.loads(check.stdout)["counts_by_latency_ms"].values()) > 79e6
     shutil.rmtree(tmp_path)
 
 
