@@ -22,9 +22,10 @@ constexpr std::size_t kHeapAddressCount = 256;
 constexpr std::size_t kGranuleSize = 16;
 constexpr std::size_t kSizeClassCount = 256;
 /// A worker takes unused memory in chunks of this size, so that a host's blocks are adjacent.
-constexpr std::size_t kWorkerChunkSize = std::size_t{1} << 20;
+constexpr std::size_t kWorkerChunkSize = std::size_t{1} << 18;
+constexpr std::size_t kMinSplitBlockSize = 2048;
 /// A worker shares a free list that has grown by this many bytes.
-constexpr std::size_t kMaxFreeListSize = std::size_t{1} << 18;
+constexpr std::size_t kMaxFreeListSize = std::size_t{1} << 16;
 
 /// Precedes the address that `new` returns.
 struct BlockHeader {
@@ -82,6 +83,26 @@ struct SnapshotHeap::State {
     first_block->next_list = std::exchange(shared_lists[size_class], first_block);
   }
 
+  /// Returns at least `size` bytes, or none if the heap is full. Requires `mutex`. All hosts' vectors
+  /// grow at the same time, so the blocks that they release are reusable only if they are split.
+  std::span<std::uint8_t> take_chunk(std::size_t size) {
+    for (std::size_t size_class = find_size_class(std::max(size, kMinSplitBlockSize));
+         size_class < kSizeClassCount; ++size_class) {
+      if (FreeBlock* const block = shared_lists[size_class]) {
+        shared_lists[size_class] = block->next_list;
+        if (block->next_block != nullptr) {
+          share_list(size_class, block->next_block);
+        }
+        return {reinterpret_cast<std::uint8_t*>(block), get_class_size(size_class)};
+      }
+    }
+    size = std::max(size, kWorkerChunkSize);
+    if (size > kCapacity - used_size) {
+      return {};
+    }
+    return {get_start() + std::exchange(used_size, used_size + size), size};
+  }
+
   /// Returns a block when the worker has no free one of `size_class`, or null if the heap is full.
   [[gnu::noinline]] std::uint8_t* take_block(WorkerCache& cache, std::size_t size_class) {
     const std::scoped_lock lock(mutex);
@@ -92,16 +113,13 @@ struct SnapshotHeap::State {
     }
     const std::size_t size = get_class_size(size_class);
     if (size > cache.chunk.size()) {
-      const bool is_large = size > kWorkerChunkSize / 16;
-      const std::size_t taken_size = is_large ? size : kWorkerChunkSize;
-      if (taken_size > kCapacity - used_size) {
+      const std::span chunk = take_chunk(size);
+      if (chunk.empty()) {
         return nullptr;
       }
-      std::uint8_t* const start = get_start() + std::exchange(used_size, used_size + taken_size);
-      if (is_large) {
-        return start;
+      if (const std::span rest = std::exchange(cache.chunk, chunk); !rest.empty()) {
+        share_list(find_size_class(rest.size() + 1) - 1, new (rest.data()) FreeBlock{});
       }
-      cache.chunk = {start, taken_size};
     }
     return std::exchange(cache.chunk, cache.chunk.subspan(size)).data();
   }
