@@ -1,17 +1,28 @@
 #!/usr/bin/env bash
+# Usage: build-releases.sh [TARGET...]
 # Builds the daemon and the library of earlier releases from the Git history, in build/releases.
-# tests/system/test_upgrade.py runs them.
+# tests/system/test_upgrade.py runs them. With TARGETs, which may be benchmarks, it also builds those
+# of the latest release, and no other release.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
 # The first release has the oldest readers and formats, and users upgrade from the latest one.
 declare -A commits=([0.1.0]=f5e9f0d [0.5.0]=0f9d6d6)
 
+mapfile -t versions < <(printf '%s\n' "${!commits[@]}" | sort --version-sort)
+targets=(curlewd curlew)
+options=()
 scripts/install-packages.sh build
-for version in "${!commits[@]}"; do
+if (($# > 0)); then
+  versions=("${versions[-1]}")
+  targets+=("$@")
+  options=(-DCURLEW_BUILD_TESTS=ON)
+  scripts/install-packages.sh test
+fi
+for version in "${versions[@]}"; do
   directory=build/releases/$version
   mkdir -p "$directory"
   git archive "${commits[$version]}" | tar --extract --directory "$directory"
-  cmake -S "$directory" -B "$directory/build" -G Ninja --log-level=WARNING >&2
-  cmake --build "$directory/build" --parallel "$(nproc)" --target curlewd curlew >&2
+  cmake -S "$directory" -B "$directory/build" -G Ninja --log-level=WARNING "${options[@]}" >&2
+  cmake --build "$directory/build" --parallel "$(nproc)" --target "${targets[@]}" >&2
 done

@@ -29,7 +29,7 @@ HEALTHY_SETTINGS = (
     'healthy_root_distance = "397us"\nhealthy_stratum = 1\nmax_reference_age = "5s"\n'
 )
 requires_releases = pytest.mark.skipif(
-    not RELEASE_DIRECTORY.exists(), reason="scripts/build-releases.sh has not run"
+    not (RELEASE_DIRECTORY / "0.1.0").exists(), reason="scripts/build-releases.sh has not run"
 )
 
 
