@@ -7,8 +7,8 @@
 namespace curlew {
 namespace {
 
-/// A few replies for each host of the largest fleet.
-constexpr std::size_t kTunnelInterleavedEntryCount = 8 * sim::kMaxHostCount;
+/// A few replies for each host of the largest live fleet.
+constexpr std::size_t kTunnelInterleavedEntryCount = 800'000;
 
 /// Evaluates a reference for the current contents of `header`, and keeps the result.
 class TunnelClock final : public ReferenceClock {

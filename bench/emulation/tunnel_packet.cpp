@@ -23,6 +23,7 @@ void encode_tunnel_packet(const TunnelHeader& header, ByteView payload, Bytes& d
   }
   writer.write_number(header.source_port);
   writer.write_number(header.request_host_latency_ns);
+  writer.write_number(header.stamped_wait_ns);
   writer.write_bytes(payload);
 }
 
@@ -35,7 +36,8 @@ std::optional<TunnelPacket> decode_tunnel_packet(ByteView datagram) {
       .wire_time = reader.read_number<std::int64_t>(),
       .context = {reader.read_number<std::int64_t>(), reader.read_number<std::int64_t>()},
       .source_port = reader.read_number<std::uint16_t>(),
-      .request_host_latency_ns = reader.read_number<std::uint32_t>()};
+      .request_host_latency_ns = reader.read_number<std::uint32_t>(),
+      .stamped_wait_ns = reader.read_number<std::uint32_t>()};
   if (reader.has_failed()) {
     return std::nullopt;
   }

@@ -26,11 +26,13 @@ struct TunnelHeader {
   std::uint16_t source_port = 0;
   /// The network emulator's own state.
   std::uint32_t request_host_latency_ns = 0;
+  /// How long before `wire_time` the server takes its receive timestamp.
+  std::uint32_t stamped_wait_ns = 0;
 
   bool operator==(const TunnelHeader&) const = default;
 };
 
-inline constexpr std::size_t kTunnelHeaderSize = 46;
+inline constexpr std::size_t kTunnelHeaderSize = 50;
 
 struct TunnelPacket {
   TunnelHeader header;

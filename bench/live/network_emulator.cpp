@@ -195,7 +195,9 @@ class NetworkEmulator {
       }
       const Packet packet = std::move(pending_packets_.extract(pending_packets_.begin()).mapped());
       if (packet.stage == Stage::kRequest) {
-        forward_request(packet, packet.arrival_time + enqueue_request(packet.arrival_time));
+        if (const std::optional<Duration> wait = enqueue_request(packet.arrival_time)) {
+          forward_request(packet, packet.arrival_time + *wait);
+        }
       } else {
         context_.packet_lag.record_lag(lag);
         deliver_reply(packet);
@@ -204,14 +206,19 @@ class NetworkEmulator {
     return 0ns;
   }
 
-  /// Returns the wait. A request that missed the reorder window gets its predecessor's, because
-  /// queueing it behind later arrivals would turn the bench's lag into modelled delay.
-  Duration enqueue_request(ScenarioTime arrival_time) {
+  /// Returns the wait, or std::nullopt if the server's buffer is full. A request that missed the
+  /// reorder window gets its predecessor's, because queueing it behind later arrivals would turn
+  /// the bench's lag into modelled delay.
+  std::optional<Duration> enqueue_request(ScenarioTime arrival_time) {
     if (arrival_time >= last_arrival_time_) {
       last_arrival_time_ = arrival_time;
-      last_wait_ = queue_.enqueue_request(arrival_time) - arrival_time;
+      const ScenarioTime dequeue_time = queue_.enqueue_request(arrival_time);
+      last_wait_ =
+          dequeue_time == sim::kNever ? std::nullopt : std::optional{dequeue_time - arrival_time};
     }
-    queue_waits_.emplace_back(arrival_time, last_wait_);
+    if (last_wait_) {
+      queue_waits_.emplace_back(arrival_time, *last_wait_);
+    }
     return last_wait_;
   }
 
@@ -220,6 +227,9 @@ class NetworkEmulator {
     const sim::BoundOffsets bound = model.is_adaptive(dequeue_time)
                                         ? hosts_.read_host_bound(packet.host_index)
                                         : sim::BoundOffsets{};
+    const Duration stamped_wait = plan_.scenario.servers[server_.server_index].stamps_on_arrival()
+                                      ? dequeue_time - packet.arrival_time
+                                      : Duration{};
     encode_tunnel_packet(
         {.host_index = static_cast<std::uint32_t>(packet.host_index),
          .request_time = packet.departure_time.count(),
@@ -227,7 +237,9 @@ class NetworkEmulator {
          .context = {bound.earliest.count(), bound.latest.count()},
          .source_port = packet.source_port,
          .request_host_latency_ns = static_cast<std::uint32_t>(
-             std::min<std::int64_t>(packet.request_host_latency.count(), UINT32_MAX))},
+             std::min<std::int64_t>(packet.request_host_latency.count(), UINT32_MAX)),
+         .stamped_wait_ns =
+             static_cast<std::uint32_t>(std::min<std::int64_t>(stamped_wait.count(), UINT32_MAX))},
         packet.payload, datagram_);
     std::optional<RequestWindow::RequestId> id;
     if (!model.draw_response({dequeue_time, dequeue_time}).is_down &&
@@ -357,7 +369,7 @@ class NetworkEmulator {
   sim::ServerQueue queue_;
   RequestWindow window_;
   ScenarioTime last_arrival_time_{};
-  Duration last_wait_{};
+  std::optional<Duration> last_wait_;
 
   /// The observations since `traffic_time_`.
   ObservedTraffic traffic_;

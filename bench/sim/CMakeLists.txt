@@ -1,1 +1,1 @@
-curlew_add_library(curlew_sim curlew_common curlew_ntp)
+curlew_add_library(curlew_sim curlew_common curlew_ntp curlew_polling)

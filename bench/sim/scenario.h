@@ -62,6 +62,7 @@ struct Site {
 enum class ServerKind : std::uint8_t { kNtp, kRelay, kPtp, kPhc };
 /// Which machines of its client sites poll a server.
 enum class Pollers : std::uint8_t { kAll, kHosts, kRelays };
+enum class ReceiveTimestamp : std::uint8_t { kDequeue, kArrival };
 
 struct Server {
   std::string name;
@@ -88,7 +89,13 @@ struct Server {
   std::vector<std::size_t> background_site_indexes;
   /// What the hosts configure for a PTP server or a hardware clock.
   std::optional<Duration> max_error;
+  ReceiveTimestamp receive_timestamp = ReceiveTimestamp::kDequeue;
+  /// The number of requests that can wait. Unset for an unlimited queue.
+  std::optional<std::size_t> buffer_size;
 
+  [[nodiscard]] bool stamps_on_arrival() const {
+    return receive_timestamp == ReceiveTimestamp::kArrival;
+  }
   [[nodiscard]] bool is_relay() const { return kind == ServerKind::kRelay; }
   [[nodiscard]] bool needs_max_error() const {
     return kind == ServerKind::kPtp || kind == ServerKind::kPhc;
@@ -192,7 +199,7 @@ struct Scenario {
   [[nodiscard]] Random make_event_stream(const Event& event) const;
 };
 
-inline constexpr std::size_t kMaxHostCount = 100'000;
+inline constexpr std::size_t kMaxHostCount = 1'000'000;
 inline constexpr Duration kMaxDeclaredDelay = std::chrono::seconds{1};
 
 /// Scales site sizes and event host ranges to `host_count` hosts, from 1 to kMaxHostCount. A range

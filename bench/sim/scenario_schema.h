@@ -36,6 +36,7 @@ inline constexpr std::size_t kMaxLinkCount = 20'000;
 inline constexpr std::size_t kMaxCycleCount = 16;
 inline constexpr std::size_t kMaxEventCount = 10'000;
 inline constexpr std::size_t kMaxOccurrenceCount = 100'000;
+inline constexpr std::size_t kMaxBufferSize = 100'000'000;
 inline constexpr Duration kMaxTime = std::chrono::days{366};
 inline constexpr Duration kMaxDelay = 1h;
 inline constexpr Duration kMinPollInterval = 100ms;
@@ -130,6 +131,8 @@ void visit_fields(auto& visitor, Server& server) {
   }
   if (!server.needs_max_error()) {
     visitor.visit_boolean("interleaved", server.interleaved);
+    visitor.visit_choice("receive_timestamp", server.receive_timestamp, {"dequeue", "arrival"});
+    visitor.visit_integer("buffer_size", server.buffer_size, 1, kMaxBufferSize);
   }
   visitor.visit_duration("transmit_latency", server.transmit_latency, 0s, 1s);
   visitor.visit_label("group", server.group);

@@ -4,6 +4,7 @@
 #include <chrono>
 #include <cmath>
 #include <functional>
+#include <numeric>
 #include <utility>
 
 namespace curlew::sim {
@@ -16,10 +17,12 @@ constexpr double kRelaxationFactor = 20;
 
 /// The poll rate of the caller's hosts is measured over this many poll intervals.
 constexpr int kRateWindowPollCount = 4;
-/// The share of sent polls is an average over the windows of at least this many hosts. It counts
-/// as 1 if jitter could have moved the missing polls out of them.
-constexpr double kSentShareHostCount = 16;
-constexpr double kMaxSlowShare = 0.97;
+/// The demand is an average over this many seconds of all sampled hosts together, so that the noise
+/// of a small sample does not become load, but over kMaxDemandWindowS at most.
+constexpr double kDemandHostSeconds = 200;
+constexpr double kMaxDemandWindowS = 4;
+/// Below a load of 0.9, a buffer for this many requests is practically never full.
+constexpr int kLargeBufferSize = 64;
 
 /// Returns 1 + the index of the last active event that satisfies `selects_host`, or 0.
 template <typename Predicate>
@@ -34,23 +37,45 @@ std::size_t find_group_index(const std::vector<ActiveEvent>& active_events,
 
 }  // namespace
 
-ServerQueue::ServerQueue(const Scenario& scenario, std::size_t server_index, HostRange caller_hosts)
-    : service_time_(scenario.servers[server_index].service_time),
+ServerQueue::ServerQueue(const Scenario& scenario, std::size_t server_index,
+                         const HostSet& caller_hosts)
+    : fifo_(scenario.servers[server_index]),
       scenario_(&scenario),
       server_(&scenario.servers[server_index]),
       caller_hosts_(caller_hosts),
-      random_(scenario.seed, RandomStream::kBackgroundLoad, server_index, caller_hosts.first),
-      lockstep_timeline_(scenario,
-                         [server_index](const Event& event) {
-                           return event.has_kind<PollLockstep>() &&
-                                  event.selects_server(server_index);
-                         }),
-      poll_rate_(1 / to_seconds(scenario.poll_interval)) {
-  for (std::size_t index = caller_hosts.first; index <= caller_hosts.last; ++index) {
-    caller_client_count_ += server_->serves_site(scenario.get_site_index(index)) ? 1 : 0;
+      random_(scenario.seed, RandomStream::kBackgroundLoad, server_index,
+              caller_hosts.get_indexes().front()),
+      lockstep_timeline_(scenario, [server_index](const Event& event) {
+        return event.has_kind<PollLockstep>() && event.selects_server(server_index);
+      }) {
+  std::vector<std::size_t> client_indexes;
+  for (const std::size_t index : caller_hosts.get_indexes()) {
+    if (server_->serves_site(scenario.get_site_index(index))) {
+      client_indexes.push_back(index);
+    }
   }
+  caller_client_count_ = static_cast<double>(client_indexes.size());
   count_background_hosts();
-  background_host_count_ = free_host_count_;
+  if (free_host_count_ > 0) {
+    background_hosts_.emplace(scenario, server_index, client_indexes, free_host_count_,
+                              random_.derive_stream(-1));
+  }
+}
+
+void ServerQueue::record_demands(std::span<const std::size_t> host_counts, TimeSpan span) {
+  const auto total_count = static_cast<double>(std::reduce(host_counts.begin(), host_counts.end()));
+  if (!background_hosts_ || total_count == 0) {
+    return;
+  }
+  has_recorded_demands_ = true;
+  add_background_requests(span.start);
+  std::vector<double> shares;
+  for (const std::size_t count : host_counts) {
+    shares.push_back(static_cast<double>(count) / total_count);
+  }
+  const double window_s = std::min(kDemandHostSeconds / total_count, kMaxDemandWindowS);
+  background_hosts_->add_demands(shares,
+                                 std::min(to_seconds(span.end - span.start) / window_s, 1.0));
 }
 
 void ServerQueue::add_background_requests(ScenarioTime until) {
@@ -58,34 +83,32 @@ void ServerQueue::add_background_requests(ScenarioTime until) {
     if (background_time_ == next_second_) {
       start_second(next_second_);
     }
-    const ScenarioTime end_time = std::min(until, next_second_);
-    if (!lockstep_arrivals_.empty() && lockstep_arrivals_.back() <= end_time) {
-      add_poisson_requests(lockstep_arrivals_.back());
-      serve_request(lockstep_arrivals_.back());
-      lockstep_arrivals_.pop_back();
-    } else {
-      add_poisson_requests(end_time);
+    while (background_hosts_->get_next_time() <= background_time_) {
+      background_hosts_->run_next_poll(fifo_);
     }
+    const ScenarioTime end_time =
+        std::min({until, next_second_, background_hosts_->get_next_time()});
+    while (!lockstep_arrivals_.empty() && lockstep_arrivals_.back() <= end_time) {
+      add_poisson_requests(lockstep_arrivals_.back());
+      fifo_.enqueue_request(lockstep_arrivals_.back());
+      lockstep_arrivals_.pop_back();
+    }
+    add_poisson_requests(end_time);
   }
 }
 
 void ServerQueue::start_second(ScenarioTime second) {
   next_second_ = second + kSecond;
-  update_poll_rate(second);
-  if (to_seconds(idle_time_ - second) * poll_rate_ > 1) {
-    // A host sends no extra request while a reply is outstanding.
-    poll_rate_ = 1 / to_seconds(scenario_->poll_interval);
+  if (!has_recorded_demands_) {
+    infer_demand(second);
   }
   // The requests that leave in this second's window were sent during the previous second.
   if (lockstep_timeline_.seek_time(second - kSecond / 2)) {
-    // A held request is outstanding too, so the earlier rate does not apply.
-    poll_rate_ = 1 / to_seconds(scenario_->poll_interval);
-    sent_share_ = 1;
-    rate_window_start_ = second;
-    caller_request_count_ = 0;
     count_background_hosts();
   }
-  const double lockstep_rate = poll_rate_ * (sent_share_ < kMaxSlowShare ? sent_share_ : 1);
+  // A held request is outstanding, so no extra request follows it.
+  const double lockstep_rate =
+      std::min(background_hosts_->get_request_rate(), 1.0) / to_seconds(scenario_->poll_interval);
   for (const LockstepGroup& group : lockstep_groups_) {
     const std::ptrdiff_t earlier_count = std::ssize(lockstep_arrivals_);
     double offset_ns = to_nanoseconds(group.window);
@@ -100,18 +123,22 @@ void ServerQueue::start_second(ScenarioTime second) {
   }
 }
 
-void ServerQueue::update_poll_rate(ScenarioTime time) {
+void ServerQueue::infer_demand(ScenarioTime time) {
   if (time - rate_window_start_ < kRateWindowPollCount * scenario_->poll_interval) {
     return;
   }
-  const double window_s = to_seconds(time - std::exchange(rate_window_start_, time));
+  const double nominal_count = to_seconds(time - std::exchange(rate_window_start_, time)) /
+                               to_seconds(scenario_->poll_interval);
   const double poll_count =
       std::exchange(caller_request_count_, 0) / std::max(caller_client_count_, 1.0);
-  const double nominal_count = window_s / to_seconds(scenario_->poll_interval);
-  // Jitter alone can move one poll into the window.
-  poll_rate_ = (poll_count > nominal_count + 1 ? poll_count : nominal_count) / window_s;
-  sent_share_ += std::min(caller_client_count_ / kSentShareHostCount, 1.0) *
-                 (std::clamp(poll_count / nominal_count, 0.5, 1.0) - sent_share_);
+  // Jitter alone can move one poll into or out of the window.
+  const double half_request_count =
+      std::abs(poll_count - nominal_count) > 1 ? std::max(2 * poll_count / nominal_count, 1.0) : 2;
+  const auto lower_index = static_cast<std::size_t>(half_request_count);
+  std::vector<double> shares(lower_index + 2);
+  shares.back() = half_request_count - static_cast<double>(lower_index);
+  shares[lower_index] = 1 - shares.back();
+  background_hosts_->add_demands(shares, 1);
 }
 
 void ServerQueue::count_background_hosts() {
@@ -158,27 +185,30 @@ void ServerQueue::count_site_hosts(std::size_t site_index, std::size_t first_hos
 
 void ServerQueue::add_poisson_requests(ScenarioTime until) {
   const ScenarioTime start = std::exchange(background_time_, until);
-  const double requests_per_ns = free_host_count_ * poll_rate_ * 1e-9;
-  if (requests_per_ns == 0) {
+  const double requests_per_ns = free_host_count_ * background_hosts_->get_request_rate() /
+                                 to_nanoseconds(scenario_->poll_interval);
+  if (requests_per_ns <= 0) {
     return;
   }
-  const double service_ns = to_nanoseconds(service_time_);
+  const Duration service_time = fifo_.get_service_time();
+  const double service_ns = to_nanoseconds(service_time);
   const double load = requests_per_ns * service_ns;
   const double gap_ns = to_nanoseconds(until - start);
-  const double backlog_ns = std::max(0.0, to_nanoseconds(idle_time_ - start));
-  if (load < 1 &&
+  const double backlog_ns = std::max(0.0, to_nanoseconds(fifo_.get_idle_time() - start));
+  if (load < 1 && fifo_.get_max_wait() >= kLargeBufferSize * service_time &&
       (gap_ns * (1 - load) - backlog_ns) * (1 - load) > kRelaxationFactor * service_ns) {
     // The stationary M/D/1 backlog is a geometric sum of uniform residual service times
     // (Pollaczek-Khinchine). Drawing it directly makes the cost independent of the host count.
-    idle_time_ = until;
+    Duration backlog{};
     while (random_.draw_bernoulli(load)) {
-      idle_time_ += random_.draw_duration(service_time_);
+      backlog += random_.draw_duration(service_time);
     }
+    fifo_.set_idle_time(until + backlog);
     return;
   }
   double elapsed_ns = 0;
   while ((elapsed_ns += random_.draw_exponential() / requests_per_ns) < gap_ns) {
-    serve_request(start + round_to_duration(elapsed_ns));
+    fifo_.enqueue_request(start + round_to_duration(elapsed_ns));
   }
 }
 

@@ -48,19 +48,24 @@ void sort_keys(std::vector<std::uint64_t>& keys, std::vector<std::uint64_t>& scr
 
 }  // namespace
 
-FleetQueues::FleetQueues(const sim::Scenario& scenario, sim::HostRange hosts,
+FleetQueues::FleetQueues(const sim::Scenario& scenario, const sim::HostSet& hosts,
                          std::size_t worker_count)
-    : worker_count_(worker_count),
-      request_bits_(kTimeShift - static_cast<int>(std::bit_width(hosts.last))),
-      batches_(scenario.servers.size() * worker_count),
-      scratch_keys_(worker_count) {
+    : request_bits_(kTimeShift - static_cast<int>(std::bit_width(hosts.get_indexes().back()))) {
   for (std::size_t index = 0; index < scenario.servers.size(); ++index) {
     servers_.push_back({sim::ServerQueue(scenario, index, hosts)});
   }
+  set_worker_count(worker_count);
+}
+
+void FleetQueues::set_worker_count(std::size_t worker_count) {
+  worker_count_ = worker_count;
+  batches_ = std::vector<Batch>(servers_.size() * worker_count);
+  scratch_keys_ = std::vector<Keys>(worker_count);
 }
 
 void FleetQueues::begin_epoch(sim::TimeSpan epoch) {
   epoch_start_ = epoch.start;
+  epoch_end_ = epoch.end;
   slice_count_ = (epoch.end - epoch.start) * (1 << kSliceBits) / kMaxEpochLength + 1;
 }
 
@@ -88,6 +93,7 @@ void FleetQueues::resolve_epoch(WorkerPool& workers, const WaitHandler& handle_w
       std::ranges::none_of(servers_, &sim::ServerQueue::has_background_load, &ServerState::queue);
   (is_join_short ? calling_thread : pool)
       .run_tasks(servers_.size(), [&](std::size_t index, std::size_t /*worker_index*/) {
+        record_demands(index);
         join_slices(servers_[index]);
       });
   pool.run_tasks(servers_.size() * slice_count_, [&](std::size_t index,
@@ -124,7 +130,7 @@ Duration FleetQueues::estimate_wait(std::size_t server_index,
        index <= next_index && index < delayed.size(); ++index) {
     const DelayedRequest& request = delayed[index];
     if (has_reached(request.key_index) && !has_reached(request.key_index + 1)) {
-      return request.dequeue_time - get_arrival_time(request.key);
+      return request.wait;
     }
   }
   return Duration::zero();
@@ -155,12 +161,22 @@ void FleetQueues::prepare_slice(std::size_t server_index, std::size_t slice_inde
   if (server.queue.has_background_load() || slice.keys.size() < kMinSpeculativeSize) {
     slice.speculative_queue.reset();
   } else {
-    slice.speculative_queue = server.queue;
+    slice.speculative_queue = server.queue.get_fifo();
     serve_slice(*slice.speculative_queue, slice);
   }
 }
 
-void FleetQueues::serve_slice(sim::ServerQueue& queue, Slice& slice) const {
+void FleetQueues::record_demands(std::size_t server_index) {
+  std::vector<std::size_t> host_counts;
+  for (Batch& batch : std::span(batches_).subspan(server_index * worker_count_, worker_count_)) {
+    host_counts.resize(std::max(host_counts.size(), batch.demand_counts.size()));
+    std::ranges::transform(batch.demand_counts, host_counts, host_counts.begin(), std::plus{});
+    batch.demand_counts.clear();
+  }
+  servers_[server_index].queue.record_demands(host_counts, {epoch_start_, epoch_end_});
+}
+
+void FleetQueues::serve_slice(auto& queue, Slice& slice) const {
   slice.delayed_requests.clear();
   std::vector<bool>& is_near = slice.is_near_delayed_request;
   is_near.assign(slice.keys.size() + 1, false);
@@ -169,7 +185,8 @@ void FleetQueues::serve_slice(sim::ServerQueue& queue, Slice& slice) const {
     const sim::ScenarioTime arrival_time = get_arrival_time(key);
     const sim::ScenarioTime dequeue_time = queue.enqueue_request(arrival_time);
     if (dequeue_time > arrival_time) {
-      slice.delayed_requests.push_back({key, key_index, dequeue_time});
+      slice.delayed_requests.push_back(
+          {key, key_index, dequeue_time == sim::kNever ? kDropped : dequeue_time - arrival_time});
       const std::size_t last_bin_index = key_index + 1 < slice.keys.size()
                                              ? slice.get_bin_index(slice.keys[key_index + 1])
                                              : is_near.size() - 1;
@@ -184,8 +201,8 @@ void FleetQueues::serve_slice(sim::ServerQueue& queue, Slice& slice) const {
 void FleetQueues::join_slices(ServerState& server) const {
   for (Slice& slice : std::span(server.slices).first(slice_count_)) {
     if (slice.speculative_queue && !slice.keys.empty() &&
-        server.queue.is_idle_at(get_arrival_time(slice.keys.front()))) {
-      server.queue = *slice.speculative_queue;
+        server.queue.get_fifo().get_idle_time() <= get_arrival_time(slice.keys.front())) {
+      server.queue.get_fifo() = *slice.speculative_queue;
     } else {
       serve_slice(server.queue, slice);
     }
@@ -193,9 +210,8 @@ void FleetQueues::join_slices(ServerState& server) const {
 }
 
 void FleetQueues::report_waits(const Slice& slice, const WaitHandler& handle_wait) const {
-  for (const auto& [key, key_index, dequeue_time] : slice.delayed_requests) {
-    handle_wait(key % (1 << kTimeShift) >> request_bits_, key % get_max_request_count(),
-                dequeue_time - get_arrival_time(key));
+  for (const auto& [key, key_index, wait] : slice.delayed_requests) {
+    handle_wait(key % (1 << kTimeShift) >> request_bits_, key % get_max_request_count(), wait);
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstddef>
 #include <cstdint>
@@ -10,6 +11,7 @@
 #include "bench/sim/scenario.h"
 #include "bench/sim/server_queue.h"
 #include "bench/simulate/worker_pool.h"
+#include "host/polling/poll_plan.h"
 
 namespace curlew {
 
@@ -17,21 +19,20 @@ namespace curlew {
 /// that does not depend on which worker added them.
 class FleetQueues {
  public:
-  /// Called concurrently, and only for requests that wait.
+  /// Called concurrently, and only for requests that wait. A dropped one waits kDropped.
   using WaitHandler =
       std::function<void(std::size_t host_index, std::size_t request_index, Duration wait)>;
+
+  /// The wait of a request that finds the buffer full.
+  static constexpr Duration kDropped = Duration::max();
 
   /// Exclusive.
   static constexpr Duration kMaxEpochLength{std::int64_t{1} << 36};
 
-  FleetQueues(const sim::Scenario& scenario, sim::HostRange hosts, std::size_t worker_count);
+  FleetQueues(const sim::Scenario& scenario, const sim::HostSet& hosts, std::size_t worker_count);
 
-  /// Call it only between resolve_epoch() and begin_epoch().
-  void set_worker_count(std::size_t worker_count) {
-    worker_count_ = worker_count;
-    batches_ = std::vector<Batch>(servers_.size() * worker_count);
-    scratch_keys_ = std::vector<Keys>(worker_count);
-  }
+  /// Call between resolve_epoch() and the next begin_epoch().
+  void set_worker_count(std::size_t worker_count);
 
   /// Starts collecting the requests of the epoch that follows the last resolved one.
   void begin_epoch(sim::TimeSpan epoch);
@@ -43,6 +44,18 @@ class FleetQueues {
     const auto offset = static_cast<std::uint64_t>((arrival_time - epoch_start_).count());
     batches_[server_index * worker_count_ + worker_index].keys.push_back(
         offset << kTimeShift | host_index << request_bits_ | request_index);
+  }
+
+  /// Reports what one host would send to a server during the epoch, without its RequestLimit.
+  /// Thread-safe for different workers.
+  void add_demand(std::size_t worker_index, std::size_t server_index, const PollPlan& plan) {
+    if (servers_[server_index].queue.has_background_load()) {
+      std::vector<std::size_t>& counts =
+          batches_[server_index * worker_count_ + worker_index].demand_counts;
+      const auto index = static_cast<std::size_t>(plan.count_half_requests());
+      counts.resize(std::max(counts.size(), index + 1));
+      ++counts[index];
+    }
   }
 
   void resolve_epoch(WorkerPool& workers, const WaitHandler& handle_wait);
@@ -74,6 +87,8 @@ class FleetQueues {
   /// What one worker added for one server.
   struct alignas(64) Batch {
     Keys keys;
+    /// As for ServerQueue::record_demands().
+    std::vector<std::size_t> demand_counts;
     /// Where each slice ends, once the keys are grouped by slice.
     std::array<std::uint32_t, 1 << kSliceBits> slice_ends;
   };
@@ -81,7 +96,7 @@ class FleetQueues {
   struct DelayedRequest {
     std::uint64_t key;
     std::size_t key_index;
-    sim::ScenarioTime dequeue_time;
+    Duration wait;
   };
 
   /// One server's requests in one slice.
@@ -98,7 +113,7 @@ class FleetQueues {
     std::vector<bool> is_near_delayed_request{false};
     /// The queue after this slice, if no earlier slice of the epoch delays it. Unset for few
     /// requests, and under background load, whose random stream is sequential.
-    std::optional<sim::ServerQueue> speculative_queue;
+    std::optional<sim::FifoQueue> speculative_queue;
   };
 
   struct ServerState {
@@ -110,15 +125,18 @@ class FleetQueues {
     return resolved_epoch_start_ + Duration(key >> kTimeShift);
   }
   void prepare_slice(std::size_t server_index, std::size_t slice_index, Keys& scratch);
-  void serve_slice(sim::ServerQueue& queue, Slice& slice) const;
+  void record_demands(std::size_t server_index);
+  /// `queue` is a ServerQueue or a FifoQueue.
+  void serve_slice(auto& queue, Slice& slice) const;
   void join_slices(ServerState& server) const;
   void report_waits(const Slice& slice, const WaitHandler& handle_wait) const;
 
-  std::size_t worker_count_;
+  std::size_t worker_count_ = 0;
   int request_bits_;
   /// Of the last resolved epoch.
   std::size_t request_count_ = 0;
   sim::ScenarioTime epoch_start_{};
+  sim::ScenarioTime epoch_end_{};
   sim::ScenarioTime resolved_epoch_start_{};
   std::size_t slice_count_ = 0;
   /// By server, then by worker.

@@ -26,7 +26,8 @@ HostNetwork::HostNetwork(const sim::Scenario& scenario, std::size_t host_index,
     }
     paths_.push_back(
         {static_cast<std::uint32_t>(index), scenario.servers[index].service_time,
-         scenario.servers[index].transmit_latency, sim::NetworkPath(scenario, host_index, index),
+         scenario.servers[index].transmit_latency, scenario.servers[index].stamps_on_arrival(),
+         sim::NetworkPath(scenario, host_index, index),
          sim::ServerModel(scenario, host_index, index, std::move(read_relay)), sim::SourcePorts()});
   }
 }
@@ -44,8 +45,18 @@ void HostNetwork::begin_plan(sim::ScenarioTime epoch_end, std::size_t worker_ind
   next_index_ = plan_.size();
 }
 
+void HostNetwork::plan_demands(const PollScheduler& scheduler) {
+  for (std::size_t index = 0; index < paths_.size(); ++index) {
+    queues_.add_demand(worker_index_, paths_[index].server_index,
+                       scheduler.get_requested_plan(index));
+  }
+}
+
 void HostNetwork::plan_request(const DuePoll& poll, int follow_up_count, CounterTicks send_counter,
                                sim::ScenarioTime send_time) {
+  if (poll.kind == RequestKind::kSkipped) {
+    return;
+  }
   const std::size_t path_index = poll.server_index;
   // While a reply is outstanding, a host sends no extra request, and an extra one replaces a poll.
   if (const auto previous =
@@ -159,13 +170,17 @@ void HostNetwork::queue_last_planned_request() {
     }
     return;
   }
+  if (request.queue_wait == FleetQueues::kDropped) [[unlikely]] {
+    return;
+  }
   Path& path = paths_[request.path_index];
-  const sim::ScenarioTime dequeue_time =
-      request.transit.end + request.flow_delay.get_total() + request.queue_wait;
+  const sim::ScenarioTime arrival_time = request.transit.end + request.flow_delay.get_total();
+  const sim::ScenarioTime dequeue_time = arrival_time + request.queue_wait;
+  const sim::ScenarioTime receive_time = path.stamps_on_arrival ? arrival_time : dequeue_time;
   const sim::ScenarioTime reply_time = dequeue_time + path.service_time;
   const NtpPacket* reply = path.server.answer_request(
-      packet, {dequeue_time, reply_time},
-      path.server.is_adaptive(dequeue_time) ? read_bound_() : sim::BoundOffsets{});
+      packet, {receive_time, reply_time},
+      path.server.is_adaptive(receive_time) ? read_bound_() : sim::BoundOffsets{});
   if (reply == nullptr) {
     return;
   }

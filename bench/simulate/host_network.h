@@ -51,6 +51,8 @@ class HostNetwork {
 
   /// Starts the plan of the epoch that ends at `epoch_end`, with the requests still in flight.
   void begin_plan(sim::ScenarioTime epoch_end, std::size_t worker_index);
+  /// Reports the host's demand, which background hosts share.
+  void plan_demands(const PollScheduler& scheduler);
   /// Calls come in time order. A follow-up request depends on a reply, so only its load is planned.
   void plan_request(const DuePoll& poll, int follow_up_count, CounterTicks send_counter,
                     sim::ScenarioTime send_time);
@@ -97,6 +99,7 @@ class HostNetwork {
     std::uint32_t server_index;
     Duration service_time;
     Duration transmit_latency;
+    bool stamps_on_arrival;
     sim::NetworkPath network;
     sim::ServerModel server;
     sim::SourcePorts ports;

@@ -104,8 +104,7 @@ SimulatedFleet::SimulatedFleet(const sim::Scenario& scenario, const RunDescripti
       options_(select_host_options(options)),
       end_time_(end_time),
       host_set_(options.hosts.value_or(sim::HostRange{0, scenario.get_host_count() - 1})),
-      queues_(scenario_,
-              sim::HostRange{host_set_.get_indexes().front(), host_set_.get_indexes().back()}, 1),
+      queues_(scenario_, host_set_, 1),
       hosts_(host_set_.get_host_count()),
       epoch_length_(kFeedbackEpochLength) {
   use_pool(run, pool ? std::move(pool) : make_pool(options.thread_count));

@@ -168,6 +168,8 @@ void SimulatedHost::plan_epoch(sim::ScenarioTime epoch_end, std::size_t worker_i
   deliver_waiting_events();
   daemon_->timer_counter.reset();
   PollScheduler scheduler = daemon_->host.get_poll_scheduler();
+  scheduler.extrapolate_limits();
+  network_.plan_demands(scheduler);
   const CounterTime last_counter{Duration{counter_.get_ticks(epoch_end - Duration{1})}};
   sim::ScenarioTime send_time = now_;
   while (scheduler.get_next_due() <= last_counter) {

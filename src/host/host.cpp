@@ -234,10 +234,10 @@ HostStatus Host::get_status(CounterTicks now) const {
         !reason.empty()) {
       status.servers[index].reason += "; " + reason;
     }
-    if (const PollPlan& plan = state_->poll_scheduler.get_plan(index);
-        plan.poll_count > 1 || plan.is_halved) {
-      status.servers[index].poll_interval =
-          state_->settings.poll_interval * (plan.is_halved ? 2 : 1) / plan.poll_count;
+    if (const Duration interval = state_->poll_scheduler.get_poll_interval(index);
+        interval < state_->settings.poll_interval ||
+        interval > status.servers[index].poll_interval) {
+      status.servers[index].poll_interval = interval;
     }
   }
   status.vote_count = votes.count_votes(polled_servers);

@@ -98,11 +98,16 @@ Exchange remove_sync_wait(Exchange exchange, const std::optional<Estimate>& esti
 
 void Host::State::send_request(const DuePoll& poll, CounterTicks now, CounterTime counter_time) {
   ServerState& server = servers.get_server(poll.server_index);
+  if (poll.kind == RequestKind::kSkipped) [[unlikely]] {
+    return;
+  }
+  server.poller.prepare_request(poll_scheduler.get_allowance(poll.server_index));
   const bool is_admitted = servers.admit_request(poll.server_index, poll.kind, counter_time);
   if (is_admitted && server.ptp_source) [[unlikely]] {
     start_ptp_poll(poll, now, counter_time);
   } else if (is_admitted) {
-    if (poll.is_urgent || !timekeeper.get_published_estimate()) {
+    if (poll.is_urgent || server.poller.get_limit().rate < 1 ||
+        !timekeeper.get_published_estimate()) {
       server.association.skip_interleaved_mode();
     }
     const NtpPacket request = server.association.make_request(now, nonce_source);
@@ -110,14 +115,17 @@ void Host::State::send_request(const DuePoll& poll, CounterTicks now, CounterTim
     const FlowId flow_id = server.poller.start_request(server.association.get_request_count(),
                                                        poll.kind, counter_time);
     actions.send_packet(poll.server_index, flow_id, request.get_bytes());
+    if (poll.is_urgent && poll.kind == RequestKind::kRegular) [[unlikely]] {
+      server.poller.record_burst_request(counter_time, settings.poll_interval);
+    }
   }
-  poll_scheduler.set_plan(poll.server_index, server.get_poll_plan(), counter_time);
+  poll_scheduler.set_plan(poll.server_index, server.get_poll_plan(), server.poller.get_limit(),
+                          counter_time);
 }
 
 Duration Host::State::get_poll_interval(std::size_t server_index) {
-  return std::max(
-      servers.get_poll_interval(servers.get_server(server_index)),
-      settings.poll_interval * (poll_scheduler.get_plan(server_index).is_halved ? 2 : 1));
+  return std::max(servers.get_poll_interval(servers.get_server(server_index)),
+                  poll_scheduler.get_poll_interval(server_index));
 }
 
 void Host::State::add_leap_vote(std::size_t server_index, const ReplyLeapFlag& flag) {
@@ -215,10 +223,13 @@ void Host::State::record_reply(std::size_t server_index, ReplyResult& reply,
       transmit_counter ? std::optional{scale.to_counter_time(*transmit_counter)} : std::nullopt;
   if (!is_drop_reason(reply.status) && answered_request_index &&
       server.poller.record_reply(*answered_request_index, transmit_time,
-                                 scale.to_counter_time(receive_counter))) {
+                                 scale.to_counter_time(receive_counter), settings.poll_interval)) {
     poll_scheduler.schedule_follow_up(server_index, now);
   }
-  poll_scheduler.set_plan(server_index, server.get_poll_plan(), now);
+  poll_scheduler.set_plan(server_index, server.get_poll_plan(), server.poller.get_limit(), now);
+  if (!is_drop_reason(reply.status) && server.poller.get_limit().rate < 1) [[unlikely]] {
+    server.exchange_poll_interval = get_poll_interval(server_index);
+  }
 }
 
 void Host::handle_packet(std::size_t server_index, ByteView packet, CounterTicks receive_counter,

@@ -39,7 +39,7 @@ TEST(PollSchedulerTest, EachRoundPollsEachServerOnce) {
 TEST(PollSchedulerTest, HalvedServersAreDueInEverySecondRound) {
   PollScheduler scheduler(6, 1s, 1, {});
   for (std::size_t server_index = 0; server_index < 5; ++server_index) {
-    scheduler.set_plan(server_index, {.is_halved = true}, {});
+    scheduler.set_plan(server_index, {.is_halved = true}, {}, {});
   }
   std::vector<int> poll_counts(6);
   for (int poll_index = 0; poll_index < 700; ++poll_index) {

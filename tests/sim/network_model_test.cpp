@@ -48,7 +48,7 @@ double measure_queue_wait_us(const Scenario& scenario, std::size_t host_count, D
     }
   }
   std::ranges::sort(arrivals);
-  ServerQueue queue(scenario, 0, {0, host_count - 1});
+  ServerQueue queue(scenario, 0, HostRange{0, host_count - 1});
   Duration total_wait{};
   for (const ScenarioTime arrival : arrivals) {
     total_wait += queue.enqueue_request(arrival) - arrival;
@@ -116,11 +116,21 @@ TEST(NetworkPathTest, CombinesIndependentLosses) {
 
 TEST(ServerQueueTest, ServesInArrivalOrder) {
   const Scenario scenario = make_test_scenario();
-  ServerQueue queue(scenario, 0, {0, 7});
+  ServerQueue queue(scenario, 0, HostRange{0, 7});
   EXPECT_EQ(queue.enqueue_request(10us), 10us);
   EXPECT_EQ(queue.enqueue_request(11us), 15us);
   EXPECT_EQ(queue.enqueue_request(12us), 20us);
   EXPECT_EQ(queue.enqueue_request(30us), 30us);
+}
+
+TEST(ServerQueueTest, DropsRequestsThatFindTheBufferFull) {
+  Scenario scenario = make_test_scenario();
+  scenario.servers[0].buffer_size = 2;
+  ServerQueue queue(scenario, 0, HostRange{0, 7});
+  for (const ScenarioTime expected : std::vector<ScenarioTime>{10us, 15us, 20us, kNever, kNever}) {
+    EXPECT_EQ(queue.enqueue_request(10us), expected);
+  }
+  EXPECT_EQ(queue.enqueue_request(15us), 25us);
 }
 
 TEST(ServerQueueTest, BackgroundLoadMatchesWholeFleet) {
@@ -139,7 +149,7 @@ TEST(ServerQueueTest, BackgroundLoadMatchesWholeFleet) {
 TEST(ServerQueueTest, BackgroundLockstepRequestsArriveAfterTheirLinkDelay) {
   Scenario scenario = make_test_scenario("{at = '0s', kind = 'poll_lockstep', window = '1us'}");
   scenario.sites[1].background_host_count = 996;
-  ServerQueue queue(scenario, 0, {0, 3});
+  ServerQueue queue(scenario, 0, HostRange{0, 3});
   EXPECT_EQ(queue.enqueue_request(1s + 200us), 1s + 200us);
   EXPECT_GT(queue.enqueue_request(1s + 220us), 1s + 5200us);
 }

@@ -100,7 +100,7 @@ TEST(ScenarioFileTest, RejectsInconsistentTopology) {
   EXPECT_THAT(get_error_after_edit(R"("b", "b")", R"("b", "a")"), HasSubstr("duplicate link"));
   EXPECT_THAT(get_error_after_edit(R"({between = ["a", "a"], delay = "20us"},)", ""),
               HasSubstr(R"(no [[link]] between "a" and "a")"));
-  EXPECT_THAT(get_error_after_edit("hosts = 4", "hosts = 100000"), HasSubstr("got 100004"));
+  EXPECT_THAT(get_error_after_edit("hosts = 4", "hosts = 1000000"), HasSubstr("got 1000004"));
   EXPECT_THAT(get_error_after_edit("'1h'", "'1h'\nwarmup = '1h'"), HasSubstr(":2: warmup: "));
   EXPECT_THAT(get_error(""), HasSubstr("s.toml:1: name: required key is missing"));
 }

@@ -16,7 +16,7 @@ TEST(FleetQueuesTest, MatchesSequentialQueueAcrossSlicesAndEpochs) {
   constexpr std::size_t kRequestCount = 40'000;
   const sim::Scenario scenario = sim::scale_scenario(make_test_scenario(), 40);
   WorkerPool pool(kWorkerCount);
-  FleetQueues queues(scenario, {0, 39}, kWorkerCount);
+  FleetQueues queues(scenario, sim::HostRange{0, 39}, kWorkerCount);
   sim::Random random(1, sim::RandomStream::kSwarm, 0);
   sim::ScenarioTime idle_time{};
   for (const sim::TimeSpan epoch : {sim::TimeSpan{0s, 2ms}, {2ms, 3s}, {3s, 70s}}) {

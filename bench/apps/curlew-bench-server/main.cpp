@@ -31,7 +31,7 @@ class SimulatedReference {
       return std::nullopt;
     }
     const sim::ServerResponse response = models_[header.host_index].draw_response(
-        {dequeue_time, dequeue_time + service_time_},
+        {dequeue_time - Duration{header.stamped_wait_ns}, dequeue_time + service_time_},
         {Duration{header.context[0]}, Duration{header.context[1]}});
     return response.is_down ? std::nullopt : std::optional(sim::to_reference_reading(response));
   }

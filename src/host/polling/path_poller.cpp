@@ -47,7 +47,7 @@ FlowId PathPoller::start_request(std::uint64_t request_index, RequestKind kind, 
     lossy_end_index_ = request_index + kLossMemoryRequestCount;
     // An outage counts once.
     if (!was_last_request_lost_) {
-      rate_controller_.record_loss();
+      rate_controller_.record_loss(allowance_);
     }
   }
   was_last_request_lost_ = std::exchange(is_reply_outstanding_, true);
@@ -58,7 +58,7 @@ FlowId PathPoller::start_request(std::uint64_t request_index, RequestKind kind, 
   int follow_up_count = previous.follow_up_count - 1;
   if (kind != RequestKind::kFollowUp) {
     flow_id = flow_selector_.select_flow();
-    follow_up_count = get_plan().get_follow_up_count();
+    follow_up_count = get_plan().limit_requests(allowance_).get_follow_up_count();
     pair_policy_.record_poll(follow_up_count > 0);
   }
   last_request_index_ = request_index;
@@ -71,7 +71,7 @@ FlowId PathPoller::start_request(std::uint64_t request_index, RequestKind kind, 
 }
 
 bool PathPoller::record_reply(std::uint64_t request_index, std::optional<CounterTime> transmit_time,
-                              CounterTime receive_time) {
+                              CounterTime receive_time, Duration poll_interval) {
   const Request* const request = find_request(request_index);
   if (request == nullptr) {
     return false;
@@ -80,6 +80,12 @@ bool PathPoller::record_reply(std::uint64_t request_index, std::optional<Counter
   const CounterTime departure_time = transmit_time.value_or(request->send_time);
   rate_controller_.record_response_time(departure_time - request->send_time,
                                         receive_time - departure_time);
+  limiter_.record_reply({.send_time = departure_time,
+                         .receive_time = receive_time,
+                         .residence_time = residence_time_,
+                         .follows_loss = request_index > last_answered_index_ + 1},
+                        rate_controller_.get_request_count(), poll_interval);
+  last_answered_index_ = std::max(last_answered_index_, request_index);
   if (request_index != last_request_index_) {
     return false;
   }
@@ -101,21 +107,15 @@ void PathPoller::add_exchange(std::uint64_t request_index, const Exchange& excha
       first->kind != RequestKind::kFollowUp && first->round_trip_us) {
     pair_policy_.add_pair(*first->round_trip_us - *request->round_trip_us);
   }
-  if (request->kind != RequestKind::kFollowUp) {
-    load_estimator_.record_bound(std::ranges::max(sample.bound_distances_us));
-    load_estimator_.add_exchange(exchange, estimate ? estimate->rate : Rate{},
-                                 rate_controller_.get_request_count() > 1);
-    rate_controller_.set_server_capacity(load_estimator_.get_max_poll_count());
-  }
+  residence_time_ = exchange.server_transmit - exchange.server_receive;
   auto queue_delays_us = flow_selector_.add_sample(request->flow_id, sample);
   if (request->kind != RequestKind::kFollowUp && request->follow_up_count > 0) {
     // The time that the host takes to wake up is no queue.
     queue_delays_us = {};
   }
   rate_controller_.add_sample(sample, exchange.counter_receive, queue_delays_us);
-  rate_controller_.record_hold_time(std::max(exchange.counter_send - request->send_time,
-                                             exchange.server_transmit - exchange.server_receive),
-                                    sample);
+  rate_controller_.record_hold_time(
+      std::max(exchange.counter_send - request->send_time, residence_time_), sample);
 }
 
 PathPoller::Request* PathPoller::find_request(std::uint64_t request_index) {

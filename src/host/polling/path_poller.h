@@ -9,7 +9,7 @@
 #include "host/polling/pair_policy.h"
 #include "host/polling/poll_plan.h"
 #include "host/polling/poll_rate_controller.h"
-#include "host/polling/server_load.h"
+#include "host/polling/request_limiter.h"
 #include "ntp/client_association.h"
 
 namespace curlew {
@@ -24,7 +24,17 @@ class PathPoller {
   /// Forgets what was learned, for a server whose address has changed.
   void reset_path() { *this = PathPoller(rate_controller_.get_max_request_count()); }
 
+  /// Returns the polls that the host has use for. PollScheduler reduces them to get_limit().
   [[nodiscard]] PollPlan get_plan() const;
+  [[nodiscard]] const RequestLimit& get_limit() const { return limiter_.get_limit(); }
+
+  /// Call before start_request(). `allowance` is the number of requests that the current poll
+  /// interval may have.
+  void prepare_request(int allowance) { allowance_ = allowance; }
+  /// Call for a request of a short round.
+  void record_burst_request(CounterTime now, Duration poll_interval) {
+    limiter_.record_burst_request(now, poll_interval);
+  }
 
   /// While a reply is outstanding only regular polls are sent, so the queue of an overloaded server
   /// stops all other requests at once.
@@ -42,7 +52,7 @@ class PathPoller {
   /// whether a follow-up request is due.
   [[nodiscard]] bool record_reply(std::uint64_t request_index,
                                   std::optional<CounterTime> transmit_time,
-                                  CounterTime receive_time);
+                                  CounterTime receive_time, Duration poll_interval);
 
   /// `exchange` is on the time scale of `estimate`, which the host serves.
   void add_exchange(std::uint64_t request_index, const Exchange& exchange,
@@ -66,13 +76,18 @@ class PathPoller {
 
   PollRateController rate_controller_;
   FlowSelector flow_selector_;
-  ServerLoadEstimator load_estimator_;
+  RequestLimiter limiter_;
   PairPolicy pair_policy_;
   std::array<Request, ClientAssociation::kRequestWindowSize> requests_;
   std::uint64_t last_request_index_ = 0;
   /// Until this request, a missing reply is more likely lost than held.
   std::uint64_t lossy_end_index_ = 0;
+  /// The highest index with a reply.
+  std::uint64_t last_answered_index_ = 0;
+  /// Of the last exchange.
+  Duration residence_time_{};
   /// For the current poll interval.
+  int allowance_ = 1;
   bool is_pair_due_ = false;
   bool is_bound_sufficient_ = false;
   bool is_reply_outstanding_ = false;

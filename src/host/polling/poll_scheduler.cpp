@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
+#include <numbers>
 #include <span>
 
 #include "estimator/bound/fault_model.h"
@@ -36,7 +37,20 @@ PollScheduler::PollScheduler(std::size_t server_count, Duration poll_interval, s
   schedule_lead_ = round_to_duration(draw_fraction() * to_nanoseconds(poll_interval));
   poll_parities_ = schedule_lead_.count();
   slot_phase_ = draw_fraction();
+  for (std::size_t index = 0; index < server_count; ++index) {
+    // The low bits of the lead are random, and the golden ratio spreads the servers.
+    const auto key = static_cast<double>(schedule_lead_.count() % 65'536 + index);
+    gates_[index] = RequestGate(std::fmod(key * std::numbers::phi, 1.0));
+  }
   start_burst(now);
+}
+
+Duration PollScheduler::get_poll_interval(std::size_t server_index) const {
+  const PollPlan& plan = plans_[server_index];
+  const double rate = gates_[server_index].get_limit().rate;
+  const auto interval_count = rate < 1 ? static_cast<std::int64_t>(std::ceil(1 / rate)) : 1;
+  const Duration interval = poll_interval_ * interval_count * (plan.is_halved ? 2 : 1);
+  return plan.poll_count == 1 ? interval : interval / plan.poll_count;
 }
 
 void PollScheduler::record_disagreement(std::size_t server_index, CounterTime now) {
@@ -66,9 +80,11 @@ DuePoll PollScheduler::take_due_poll(CounterTime now) {
     return {server_index, RequestKind::kExtra};
   }
   const std::size_t server_index = take_slot(now);
-  const PollPlan& plan = plans_[server_index];
+  const bool is_permitted = gates_[server_index].start_interval(now);
+  const PollPlan& plan = plans_[server_index] =
+      requested_plans_[server_index].limit_requests(is_permitted ? get_allowance(server_index) : 0);
   const DuePoll poll{
-      server_index, RequestKind::kRegular,
+      server_index, is_permitted ? RequestKind::kRegular : RequestKind::kSkipped,
       (plan.is_halved && !plan.is_paired) || is_burst_round_ || short_slot_count_ > 0};
   if (plan.poll_count > 1) {
     schedule_extra_poll(server_index, now);
@@ -113,7 +129,7 @@ void PollScheduler::schedule_next_slot(CounterTime now) {
 }
 
 void PollScheduler::start_burst(CounterTime now) {
-  plans_ = {};
+  plans_ = requested_plans_ = {};
   short_slot_count_ = 0;
   follow_up_mask_ = confirmation_mask_ = 0;
   next_confirmation_ = {};

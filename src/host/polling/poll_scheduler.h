@@ -10,6 +10,7 @@
 
 #include "estimator/exchange.h"
 #include "host/polling/poll_plan.h"
+#include "host/polling/request_gate.h"
 
 namespace curlew {
 
@@ -23,8 +24,8 @@ struct DuePoll {
 
 /// Divides time into rounds with one slot for each server, and polls at a random point of each
 /// slot. It starts with a burst of short rounds, which longer rounds then compensate. Extra polls
-/// divide the interval after a regular poll evenly. A copy predicts the original's polls until its
-/// next set_plan().
+/// divide the interval after a regular poll evenly. Each server's RequestLimit removes extra polls
+/// first, and then regular ones. A copy predicts the original's polls until its next set_plan().
 class PollScheduler {
  public:
   PollScheduler(std::size_t server_count, Duration poll_interval, std::uint64_t seed,
@@ -34,13 +35,35 @@ class PollScheduler {
     return std::min(std::min(next_due_, next_extra_due_), follow_up_due_);
   }
 
+  /// Returns the plan of the current poll interval, within its limit.
   [[nodiscard]] const PollPlan& get_plan(std::size_t server_index) const {
     return plans_[server_index];
   }
+  /// Returns the argument of set_plan().
+  [[nodiscard]] const PollPlan& get_requested_plan(std::size_t server_index) const {
+    return requested_plans_[server_index];
+  }
+  [[nodiscard]] int get_allowance(std::size_t server_index) const {
+    return gates_[server_index].get_allowance();
+  }
+  /// Returns the mean time between the server's polls, rounded up if it exceeds the poll interval.
+  [[nodiscard]] Duration get_poll_interval(std::size_t server_index) const;
 
-  void set_plan(std::size_t server_index, const PollPlan& plan, CounterTime now) {
-    if (std::exchange(plans_[server_index], plan).poll_count != plan.poll_count) [[unlikely]] {
+  void set_plan(std::size_t server_index, const PollPlan& plan, const RequestLimit& limit,
+                CounterTime now) {
+    requested_plans_[server_index] = plan;
+    gates_[server_index].set_limit(limit, [this] { return draw_fraction(); });
+    const PollPlan limited_plan = plan.limit_requests(get_allowance(server_index));
+    if (std::exchange(plans_[server_index], limited_plan).poll_count != limited_plan.poll_count)
+        [[unlikely]] {
       schedule_extra_poll(server_index, now);
+    }
+  }
+
+  /// Makes a copy's prediction follow the limits that are rising.
+  void extrapolate_limits() {
+    for (RequestGate& gate : gates_) {
+      gate.extrapolate_rate();
     }
   }
 
@@ -105,6 +128,8 @@ class PollScheduler {
   std::array<CounterTime, kMaxServerCount> disagreement_expiries_{};
   std::bitset<kMaxServerCount> poll_parities_;
   std::array<PollPlan, kMaxServerCount> plans_{};
+  std::array<PollPlan, kMaxServerCount> requested_plans_{};
+  std::array<RequestGate, kMaxServerCount> gates_{};
   std::array<CounterTime, kMaxServerCount> regular_poll_times_{};
   std::array<CounterTime, kMaxServerCount> extra_due_times_{};
 };

@@ -1,0 +1,148 @@
+#include "host/polling/request_limiter.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "common/min_max.h"
+
+namespace curlew {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// A limit that the host does not use says nothing about the server's capacity. It decays by this
+/// share in each poll interval.
+constexpr double kIdleDecay = 0.01;
+/// Frequent replies show a queue sooner, so each counts for at least this share of a poll interval.
+constexpr double kMinIncreaseShare = 0.25;
+
+/// The growth of the round trip that counts, for requests that are 1 s apart. It scales with that
+/// gap to the power of 1.5, so each halving of the rate makes jitter less likely to cause another.
+constexpr double kGrowthThresholdS = 4e-3;
+constexpr double kMinGrowthThresholdS = 1e-3;
+/// Requests that are closer leave time to wait for a second late reply.
+constexpr double kMaxConfirmationGapS = 0.3;
+/// A later reply ends a burst.
+constexpr double kMaxBurstDelayS = 5e-3;
+/// The first round trip may be that of a long route, up to this value.
+constexpr double kMaxRouteDelayS = 0.5;
+
+/// A shorter residence time is no queue: the server may have had to wake up.
+constexpr int kMinReportedQueueLength = 32;
+constexpr Duration kMinReportedWait = 250us;
+/// A host that starts while the buffer is full never sees the service time itself.
+constexpr Duration kMaxServiceTime = 1ms;
+/// A reported queue counts as full for this many replies after a loss. The clients of a full buffer
+/// then shed more than the excess, so that it drains.
+constexpr int kLossMemoryReplyCount = 4;
+
+/// Clients that react at once remove only the excess load, and leave the server nearly saturated.
+/// Each request then waits for several service times, which is harmless up to this one. The clients
+/// of a slower server wait until all of them have seen its queue, and then keep half the rate for
+/// kHoldFactor times as long.
+constexpr Duration kNegligibleServiceTime = 5us;
+constexpr int kReactionDelayFactor = 200'000;
+constexpr Duration kMaxReactionDelay = 4s;
+constexpr int kMaxReactionIntervalCount = 4;
+constexpr int kHoldFactor = 64;
+/// That wait lets the queue grow far beyond the threshold. Jitter that just passes it starts no
+/// hold.
+constexpr double kMinHoldGrowth = 3;
+constexpr double kMinHoldDelayS = 10e-3;
+
+/// The four short rounds of a burst. A fleet that starts at once is then answered, if the server
+/// has the capacity for its regular polls, and the fifth round finds no queue.
+constexpr Duration kBurstTimeout = 600ms;
+/// The share of a gap that the jitter of the schedule leaves.
+constexpr double kMinGapShare = 0.9;
+
+}  // namespace
+
+void RequestLimiter::record_burst_request(CounterTime now, Duration poll_interval) {
+  limit_.resume_time = now + std::min(kBurstTimeout, poll_interval / 5 * 3);
+}
+
+void RequestLimiter::record_reply(const ReplyTiming& reply, double demand, Duration poll_interval) {
+  const double delay_s = to_seconds(reply.receive_time - reply.send_time);
+  const Duration gap = reply.send_time - std::exchange(last_send_time_, reply.send_time);
+  const double gap_s = reply_count_ == 0 ? 0 : std::abs(to_seconds(gap));
+  const bool is_queue_reported = detect_reported_queue(reply.residence_time);
+  lossy_reply_count_ =
+      reply.follows_loss ? kLossMemoryReplyCount : std::max(lossy_reply_count_ - 1, 0);
+  if (gap < Duration::zero() && -gap > kMaxRequestInterval) [[unlikely]] {
+    // The counter has jumped backward.
+    halving_time_.reset();
+    hold_end_time_ = limit_.resume_time = CounterTime::min();
+  }
+  if (const double growth = measure_delay_growth(delay_s, gap_s, is_queue_reported);
+      growth > 1 || (is_queue_reported && lossy_reply_count_ > 0)) [[unlikely]] {
+    halving_time_ = halving_time_.value_or(reply.send_time + get_reaction_delay(poll_interval));
+    is_hold_due_ |= growth > kMinHoldGrowth && delay_s > kMinHoldDelayS;
+  }
+  if (halving_time_) [[unlikely]] {
+    // The halving takes effect with the next request.
+    if (to_seconds(*halving_time_ - reply.receive_time) * std::min(limit_.rate, demand) <=
+        to_seconds(poll_interval)) {
+      halve_rate(reply, poll_interval);
+    }
+    return;
+  }
+  if (delay_s < kMaxBurstDelayS) {
+    limit_.resume_time = CounterTime::min();
+  }
+  const double interval_share = select_min(gap_s / to_seconds(poll_interval), 1.0);
+  const double increase = reply.receive_time < hold_end_time_
+                              ? 0
+                              : kRateIncrease * select_max(interval_share, kMinIncreaseShare);
+  double& rate = limit_.rate;
+  rate = select_min(select_max(kHeadroom * demand, rate * (1 - kIdleDecay * interval_share)),
+                    rate * (1 + increase));
+}
+
+Duration RequestLimiter::get_reaction_delay(Duration poll_interval) const {
+  return std::clamp(kReactionDelayFactor * (service_time_ - kNegligibleServiceTime), Duration{},
+                    std::min(kMaxReactionDelay, kMaxReactionIntervalCount * poll_interval));
+}
+
+void RequestLimiter::halve_rate(const ReplyTiming& reply, Duration poll_interval) {
+  halving_time_.reset();
+  double& rate = limit_.rate;
+  // No request comes earlier than at the old rate, so the next one cannot lengthen the queue.
+  limit_.resume_time = std::max(
+      limit_.resume_time,
+      reply.send_time + round_to_duration(kMinGapShare * to_nanoseconds(poll_interval) / rate));
+  const double min_rate =
+      rate > kHeadroom ? 1 : to_seconds(poll_interval) / to_seconds(kMaxRequestInterval);
+  rate = std::max(rate / 2, std::min(min_rate, 1.0));
+  if (std::exchange(is_hold_due_, false)) {
+    hold_end_time_ = reply.receive_time + kHoldFactor * get_reaction_delay(poll_interval);
+  }
+}
+
+double RequestLimiter::measure_delay_growth(double delay_s, double gap_s, bool is_queue_reported) {
+  const double previous_delay_s = std::exchange(last_delay_s_, delay_s);
+  if (reply_count_++ == 0) [[unlikely]] {
+    recent_delays_s_.fill(static_cast<float>(delay_s));
+    return delay_s / kMaxRouteDelayS;
+  }
+  float& oldest_delay_s = recent_delays_s_[reply_count_ % recent_delays_s_.size()];
+  const double earlier_max_s = std::ranges::max(recent_delays_s_);
+  const double growth_s = gap_s < kMaxConfirmationGapS
+                              ? select_min(delay_s, previous_delay_s) - earlier_max_s
+                              : delay_s - select_max(previous_delay_s, earlier_max_s);
+  oldest_delay_s = static_cast<float>(previous_delay_s);
+  // A queue that the server reports is not the network's jitter, and its buffer may be short.
+  const double jitter_s = is_queue_reported ? 0 : kGrowthThresholdS * gap_s * std::sqrt(gap_s);
+  return growth_s / select_max(jitter_s, kMinGrowthThresholdS);
+}
+
+bool RequestLimiter::detect_reported_queue(Duration residence_time) {
+  if (residence_time > Duration::zero()) {
+    service_time_ = std::min(service_time_, residence_time);
+  }
+  return residence_time >
+         std::clamp(kMinReportedQueueLength * service_time_, kMinReportedWait, kMaxServiceTime);
+}
+
+}  // namespace curlew

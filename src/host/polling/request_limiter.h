@@ -1,0 +1,69 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <optional>
+
+#include "host/polling/request_gate.h"
+
+namespace curlew {
+
+/// What the limiter needs to know of one reply.
+struct ReplyTiming {
+  /// When its request left the host.
+  CounterTime send_time;
+  CounterTime receive_time;
+  /// The time between the server's two timestamps. The server can report any value.
+  Duration residence_time{};
+  /// Whether the request before it got no reply.
+  bool follows_loss = false;
+};
+
+/// Keeps the clients of one server below its capacity. See journal/load-shedding.md.
+///
+/// Invariant: the rate halves after a reply that shows more requests than the server can answer,
+/// and any other reply raises it by at most kRateIncrease. The evidence is a round trip clearly
+/// above each of the last eight, as an unlimited queue gives, or a queue that the server reports
+/// after a lost request, as a full buffer gives. So a constant delay of any size, loss by itself
+/// and the replies of other servers never halve the rate.
+class RequestLimiter {
+ public:
+  static constexpr double kRateIncrease = 0.05;
+  /// The rate rises to this multiple of the demand, and returns to it.
+  static constexpr double kHeadroom = 1.25;
+
+  [[nodiscard]] const RequestLimit& get_limit() const { return limit_; }
+
+  /// Call for a request of a burst. The next one waits for its reply, or for a timeout.
+  void record_burst_request(CounterTime now, Duration poll_interval);
+
+  /// `demand` is the number of requests that the host would send in each `poll_interval`.
+  void record_reply(const ReplyTiming& reply, double demand, Duration poll_interval);
+
+ private:
+  /// Updates the recent round trips, and returns their growth as a multiple of the threshold.
+  /// `gap_s` is the time since the previous answered request.
+  [[nodiscard]] double measure_delay_growth(double delay_s, double gap_s, bool is_queue_reported);
+  [[nodiscard]] Duration get_reaction_delay(Duration poll_interval) const;
+  void halve_rate(const ReplyTiming& reply, Duration poll_interval);
+  /// Updates the service time.
+  [[nodiscard]] bool detect_reported_queue(Duration residence_time);
+
+  RequestLimit limit_;
+  CounterTime last_send_time_;
+  /// Round trips, including the residence time. The recent ones precede the last.
+  double last_delay_s_ = 0;
+  std::array<float, 8> recent_delays_s_{};
+  std::size_t reply_count_ = 0;
+  /// The number of further replies for which the last loss counts.
+  int lossy_reply_count_ = 0;
+  /// When the pending halving is due.
+  std::optional<CounterTime> halving_time_;
+  /// Whether a hold follows it, during which the rate does not rise.
+  bool is_hold_due_ = false;
+  CounterTime hold_end_time_ = CounterTime::min();
+  /// The lowest positive residence time.
+  Duration service_time_ = std::chrono::seconds{1};
+};
+
+}  // namespace curlew

@@ -1,0 +1,193 @@
+#include "host/polling/request_limiter.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <functional>
+#include <random>
+#include <vector>
+
+namespace curlew {
+namespace {
+
+using namespace std::chrono_literals;
+
+class RequestLimiterTest : public testing::Test {
+ protected:
+  [[nodiscard]] double get_rate() const { return limiter.get_limit().rate; }
+
+  /// Sends the next request as early as the limit and the demand permit.
+  void add_reply(Duration round_trip, bool follows_loss = false) {
+    now += round_to_duration(1e9 / std::min(get_rate(), demand));
+    limiter.record_reply({now, now + round_trip, residence_time, follows_loss}, demand, 1s);
+  }
+
+  void add_replies(int count, Duration round_trip) {
+    for (int index = 0; index < count; ++index) {
+      add_reply(round_trip);
+    }
+  }
+
+  /// Returns the mean rate of replies during ten hours.
+  double measure_reply_rate(const std::function<Duration()>& draw_round_trip) {
+    int reply_count = 0;
+    for (const CounterTime end_time = now + 10h; now < end_time; ++reply_count) {
+      add_reply(draw_round_trip());
+    }
+    return reply_count / to_seconds(10h);
+  }
+
+  Duration draw_delay(Duration mean) {
+    return round_to_duration(std::exponential_distribution<>()(random_engine) *
+                             to_nanoseconds(mean));
+  }
+
+  RequestLimiter limiter;
+  CounterTime now{1h};
+  double demand = 1;
+  Duration residence_time = 5us;
+  std::mt19937 random_engine{1};
+};
+
+TEST_F(RequestLimiterTest, RandomRepliesKeepTheInvariant) {
+  int halving_count = 0;
+  for (int path_index = 0; path_index < 200; ++path_index) {
+    limiter = {};
+    const Duration mean_delay = 10us * (1 << random_engine() % 16);
+    // A server's timestamps can have any order.
+    const Duration service_time = std::min<Duration>(draw_delay(20us), 100us) - 2us;
+    std::vector<Duration> round_trips;
+    bool has_evidence = false;
+    int loss_end_index = 0;
+    for (int index = 0; index < 500; ++index) {
+      demand = random_engine() % 50 == 0 ? static_cast<double>(1 + random_engine() % 8) : demand;
+      const bool is_queued = random_engine() % 20 == 0;
+      const bool follows_loss = random_engine() % 5 == 0;
+      loss_end_index = follows_loss ? index + 4 : loss_end_index;
+      residence_time = service_time + (is_queued ? 100ms : 0ms);
+      const Duration round_trip = draw_delay(mean_delay);
+      has_evidence |= (is_queued && index < loss_end_index) ||
+                      round_trip > (index == 0 ? 500ms : std::ranges::min(round_trips) + 1ms);
+      round_trips.push_back(round_trip);
+
+      const double old_rate = get_rate();
+      add_reply(round_trip, follows_loss);
+      ASSERT_LE(get_rate(), old_rate * (1 + RequestLimiter::kRateIncrease));
+      ASSERT_GE(get_rate(), std::max(old_rate / 2, 1 / 32.0));
+      if (get_rate() < std::min(old_rate, demand)) {
+        ASSERT_TRUE(std::exchange(has_evidence, false)) << path_index << ", reply " << index;
+        ++halving_count;
+      }
+    }
+  }
+  EXPECT_GT(halving_count, 1000);
+}
+
+TEST_F(RequestLimiterTest, GrowingQueueHalvesTheRateDownToItsMinimum) {
+  add_replies(10, 100us);
+  EXPECT_EQ(get_rate(), 1.25);
+  Duration round_trip = 100ms;
+  for (const double expected_rate : {0.625, 0.3125, 0.15625, 0.078125, 0.0390625, 0.03125}) {
+    add_reply(round_trip *= 2);
+    EXPECT_EQ(get_rate(), expected_rate);
+  }
+}
+
+TEST_F(RequestLimiterTest, ExtraRequestsAreShedBeforeRegularOnes) {
+  demand = 8;
+  add_replies(10, 100us);
+  ASSERT_GT(get_rate(), 1.25);
+  add_reply(20ms);
+  EXPECT_EQ(get_rate(), 1);
+}
+
+TEST_F(RequestLimiterTest, DetourOfAnySizeCostsOneHalving) {
+  for (const Duration detour : {10ms, 100ms, 2000ms}) {
+    add_replies(20, 100us);
+    add_reply(detour);
+    EXPECT_EQ(get_rate(), 0.625);
+    add_replies(10, detour);
+    EXPECT_GT(get_rate(), 1);
+  }
+}
+
+TEST_F(RequestLimiterTest, LongRouteAndLossCostNothing) {
+  for (int index = 0; index < 100; ++index) {
+    add_reply(300ms, true);
+    ASSERT_GE(get_rate(), 1);
+  }
+}
+
+TEST_F(RequestLimiterTest, CongestedLinkStillGivesSamples) {
+  demand = 8;
+  EXPECT_GT(measure_reply_rate([&] { return draw_delay(500us); }), 7);
+  EXPECT_GT(measure_reply_rate([&] { return draw_delay(20ms); }), 0.4);
+  limiter = {};
+  residence_time = 50us;
+  EXPECT_GT(measure_reply_rate([&] { return draw_delay(20ms); }), 0.25);
+}
+
+TEST_F(RequestLimiterTest, ReportedQueueHalvesTheRateOnlyAfterALoss) {
+  add_replies(10, 1ms);
+  residence_time = 900us;
+  add_replies(100, 1ms);
+  EXPECT_EQ(get_rate(), 1.25);
+  add_reply(1ms, true);
+  add_reply(1ms);
+  EXPECT_EQ(get_rate(), 0.3125);
+}
+
+TEST_F(RequestLimiterTest, ClientOfASlowServerReactsLateAndHoldsItsRate) {
+  residence_time = 50us;
+  add_replies(10, 100us);
+  add_replies(3, 50ms);
+  EXPECT_EQ(get_rate(), 1.25);
+  add_replies(150, 100us);
+  EXPECT_EQ(get_rate(), 0.625);
+  add_replies(30, 100us);
+  EXPECT_EQ(get_rate(), 1.25);
+}
+
+TEST_F(RequestLimiterTest, UnusedLimitDecays) {
+  demand = 8;
+  add_replies(300, 100us);
+  EXPECT_EQ(get_rate(), 10);
+  demand = 1;
+  add_replies(210, 100us);
+  EXPECT_EQ(get_rate(), 1.25);
+}
+
+TEST_F(RequestLimiterTest, BackwardCounterJumpDoesNotExtendAWait) {
+  residence_time = 50us;
+  add_replies(10, 100us);
+  add_replies(4, 50ms);
+  RequestGate gate(0.5);
+  gate.set_limit(limiter.get_limit(), [] { return 0.5; });
+  now -= 30min;
+  EXPECT_TRUE(gate.start_interval(now));
+  add_replies(20, 100us);
+  EXPECT_EQ(get_rate(), 1.25);
+}
+
+TEST(RequestGateTest, FleetFollowsTheRateInEveryInterval) {
+  constexpr int kHostCount = 10'000;
+  std::mt19937 random_engine{1};
+  const auto draw_phase = [&] { return std::uniform_real_distribution<>()(random_engine); };
+  std::vector<RequestGate> gates;
+  for (int index = 0; index < kHostCount; ++index) {
+    gates.emplace_back(draw_phase());
+  }
+  for (const double rate : {1.0, 1.3, 7.9, 3.95, 0.5, 0.11}) {
+    for (int interval_index = 0; interval_index < 10; ++interval_index) {
+      double request_count = 0;
+      for (RequestGate& gate : gates) {
+        gate.set_limit({.rate = rate}, draw_phase);
+        request_count += gate.start_interval({}) ? gate.get_allowance() : 0;
+      }
+      ASSERT_NEAR(request_count / kHostCount, rate, 0.02);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace curlew
