@@ -303,7 +303,7 @@ void BoundEstimator::handle_contradiction(CounterTime counter) {
 void BoundEstimator::save_state(ByteWriter& writer) const {
   std::optional<SavedBound> saved;
   if (const std::optional<BoundSnapshot> snapshot = get_snapshot()) {
-    saved = {.log = window_->make_compact_log(),
+    saved = {.log = window_->make_saved_log(),
              .last_envelope = EarlierEnvelope{settings_.envelope, snapshot->counter}};
     for (const SourceMonitor& monitor : monitors_) {
       saved->sources.push_back(monitor.save_source(snapshot->counter));
@@ -335,13 +335,11 @@ bool BoundEstimator::restore_state(ByteReader& reader, const RestoreContext& con
     log.replace_envelope(saved->last_envelope->envelope, settings_.envelope, context.now);
   }
   // The monitors cannot tell how far a server has shifted since the saved exchanges.
-  log.open_round.reset_servers.set();
+  log.open_resets.set();
   // An inherited interval has no exchanges that show its declarations.
   min_delays_ = select_states(context.min_delays, context.saved_server_indexes, server_count);
-  for (const VoteRound& round : log.rounds) {
-    for (const Exchange& exchange : round.exchanges) {
-      min_delays_[exchange.server_index] = exchange.min_delays;
-    }
+  for (const Exchange& exchange : log.exchanges) {
+    min_delays_[exchange.server_index] = exchange.min_delays;
   }
   replace_log(std::move(log));
   return true;

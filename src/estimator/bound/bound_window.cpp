@@ -4,6 +4,8 @@
 #include <cmath>
 #include <utility>
 
+#include "estimator/bound/log_compaction.h"
+
 namespace curlew {
 namespace {
 
@@ -12,7 +14,6 @@ constexpr Duration kMaxLearningTime = std::chrono::minutes{12};
 
 /// The window moves by this fraction of its length at a time.
 constexpr int kWindowStepCount = 8;
-
 /// At the default length, this spacing widens a restored bound by about 1%.
 constexpr double kSavedSpacingShare = 13.0 / to_seconds(kLiarWindow);
 
@@ -49,10 +50,8 @@ std::optional<BoundWindow> BoundWindow::replay_log(ExchangeLog log,
 }
 
 bool BoundWindow::close_round(VoteRound round) {
-  VoteRound& open_round = log_.open_round;
-  round.reset_servers = std::exchange(open_round.reset_servers, {});
-  round.exchanges = open_round.exchanges;
-  open_round.exchanges.clear();
+  round.reset_servers = std::exchange(log_.open_resets, {});
+  round.end_index = log_.exchanges.size();
   if (!bound_.close_round(log_.rounds.emplace_back(std::move(round)))) {
     return false;
   }
@@ -75,37 +74,37 @@ bool BoundWindow::limit_length(Duration length) {
 }
 
 bool BoundWindow::move_window(CounterTime min_start) {
-  CompactedLog moved = compact_log(min_start, std::nullopt);
-  moved.swap_linked_exchanges(log_);
-  std::optional<CausalBound> bound = CausalBound::replay_log(moved.log, settings_);
-  const std::optional<BoundSnapshot> current = bound_.get_snapshot();
-  const std::optional<BoundSnapshot> next = bound ? bound->get_snapshot() : std::nullopt;
-  // Inside the fault model, both hold the true time and the true drift.
-  const bool is_consistent =
-      bound &&
-      (!current || !next ||
-       (next->time.overlaps_with(current->time) && next->drift.overlaps_with(current->drift)));
-  if (is_consistent && (next || !current)) {
-    *this = BoundWindow(settings_, std::move(moved.log), std::move(*bound));
-  } else {
-    moved.swap_linked_exchanges(log_);
+  std::optional<BoundWindow> moved = replay_log(compact_log(min_start, std::nullopt), settings_);
+  if (!moved) {
+    return false;
   }
-  return is_consistent;
+  if (const std::optional<BoundSnapshot> current = bound_.get_snapshot()) {
+    const std::optional<BoundSnapshot> next = moved->bound_.get_snapshot();
+    if (!next) {
+      return true;
+    }
+    // Inside the fault model, both hold the true time and the true drift.
+    if (!next->time.overlaps_with(current->time) || !next->drift.overlaps_with(current->drift)) {
+      return false;
+    }
+  }
+  *this = std::move(*moved);
+  return true;
 }
 
-CompactedLog BoundWindow::compact_log(CounterTime min_start,
-                                      const std::optional<DriftInterval>& drift) const {
+ExchangeLog BoundWindow::compact_log(CounterTime min_start,
+                                     const std::optional<DriftInterval>& drift) const {
   const Duration min_length = compute_window_length(settings_.envelope, {});
-  return log_.make_compacted_log(
-      min_start,
-      round_to_duration((drift ? kSavedSpacingShare : kSpacingShare) * to_nanoseconds(min_length)),
-      std::max(min_length, kMaxLearningTime), drift);
+  return make_compact_log(
+      log_, {.min_start = min_start,
+             .spacing = round_to_duration((drift ? kSavedSpacingShare : kSpacingShare) *
+                                          to_nanoseconds(min_length)),
+             .max_span = std::max(min_length, kMaxLearningTime),
+             .drift = drift});
 }
 
-ExchangeLog BoundWindow::make_compact_log() const {
-  ExchangeLog log = compact_log(CounterTime::min(), bound_.get_integrator().get_drift()).log;
-  log.open_round = {};
-  return log;
+ExchangeLog BoundWindow::make_saved_log() const {
+  return compact_log(CounterTime::min(), bound_.get_integrator().get_drift());
 }
 
 std::optional<BoundSnapshot> BoundWindow::find_undeclared_snapshot() {
@@ -114,12 +113,8 @@ std::optional<BoundSnapshot> BoundWindow::find_undeclared_snapshot() {
     if (!log_.has_declaration()) {
       return bound_.get_snapshot();
     }
-    // add_rounds() passes the open round once it is closed.
-    VoteRound open_round = std::exchange(log_.open_round, {});
-    undeclared_bound_ = CausalBound::replay_log(log_, settings_, DeclarationMode::kIgnored);
-    log_.open_round = std::move(open_round);
-  } else if (undeclared_bound_ && !undeclared_bound_->add_rounds(
-                                      std::span(log_.rounds).subspan(undeclared_round_count_))) {
+    undeclared_bound_ = CausalBound::replay_rounds(log_, settings_, DeclarationMode::kIgnored);
+  } else if (undeclared_bound_ && !undeclared_bound_->add_rounds(log_, undeclared_round_count_)) {
     undeclared_bound_.reset();
   }
   undeclared_round_count_ = round_count;

@@ -31,12 +31,12 @@ class BoundWindow {
   }
 
   void add_exchange(const Exchange& exchange) {
-    bound_.add_exchange(log_.open_round.exchanges.emplace_back(exchange));
+    bound_.add_exchange(log_.exchanges.emplace_back(exchange));
   }
 
   /// The same, for a caller that has the `limits` of `exchange` under the bound's integrator.
   void add_exchange(const Exchange& exchange, const SourceLimits& limits) {
-    log_.open_round.exchanges.push_back(exchange);
+    log_.exchanges.push_back(exchange);
     bound_.add_limits(exchange.server_index, limits);
   }
 
@@ -48,8 +48,8 @@ class BoundWindow {
   /// Each attempt replays the log, so the next one then waits for an eighth of kLiarWindow.
   [[nodiscard]] bool limit_length(Duration length);
 
-  /// Returns the closed rounds, merged as far as the bound permits.
-  [[nodiscard]] ExchangeLog make_compact_log() const;
+  /// Returns the log with its rounds merged as far as the bound permits.
+  [[nodiscard]] ExchangeLog make_saved_log() const;
 
   /// Returns the result of the last vote without any declaration. It replays only the rounds that
   /// are new since the last call.
@@ -68,8 +68,8 @@ class BoundWindow {
         compacted_round_count_(log_.rounds.size()) {}
 
   /// `drift` is set for a log that is to be saved.
-  [[nodiscard]] CompactedLog compact_log(CounterTime min_start,
-                                         const std::optional<DriftInterval>& drift) const;
+  [[nodiscard]] ExchangeLog compact_log(CounterTime min_start,
+                                        const std::optional<DriftInterval>& drift) const;
   /// Replaces the log by a compacted one that starts at `min_start` or later.
   [[nodiscard]] bool move_window(CounterTime min_start);
 

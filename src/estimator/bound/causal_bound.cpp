@@ -31,6 +31,16 @@ CausalBound::CausalBound(const EstimatorSettings& settings, CounterTime start,
 std::optional<CausalBound> CausalBound::replay_log(const ExchangeLog& log,
                                                    const EstimatorSettings& settings,
                                                    DeclarationMode declaration_mode) {
+  std::optional<CausalBound> bound = replay_rounds(log, settings, declaration_mode);
+  if (bound) {
+    bound->add_inputs(log.open_resets, log.get_exchanges(log.rounds.size()));
+  }
+  return bound;
+}
+
+std::optional<CausalBound> CausalBound::replay_rounds(const ExchangeLog& log,
+                                                      const EstimatorSettings& settings,
+                                                      DeclarationMode declaration_mode) {
   CausalBound bound(settings, log.start, declaration_mode);
   bound.integrator_ = DriftIntegrator(log.widen_envelope(settings.envelope), log.start);
   if (!log.inherited_bounds.empty() && declaration_mode == DeclarationMode::kApplied) {
@@ -42,18 +52,18 @@ std::optional<CausalBound> CausalBound::replay_log(const ExchangeLog& log,
   // A merged round votes seconds after its exchanges. Under the nominal drift limits, the first
   // bounds would be milliseconds wide, and useless for the later limits of the drift.
   CausalBound lookahead = bound;
-  for (const VoteRound& round : std::span(log.rounds).first(log.lookahead_round_count)) {
-    lookahead.add_inputs(round);
+  for (std::size_t index = 0; index < log.lookahead_round_count; ++index) {
+    const VoteRound& round = log.rounds[index];
+    lookahead.add_inputs(round.reset_servers, log.get_exchanges(index));
     if (!lookahead.count_votes(round, false) ||
         !bound.integrator_.narrow_drift(lookahead.integrator_.get_drift().widen_by(
             bound.integrator_.get_max_drift_change(to_seconds(round.counter - log.start))))) {
       return std::nullopt;
     }
   }
-  if (!bound.add_rounds(log.rounds)) {
+  if (!bound.add_rounds(log, 0)) {
     return std::nullopt;
   }
-  bound.add_inputs(log.open_round);
   return bound;
 }
 
@@ -69,22 +79,26 @@ void CausalBound::add_exchange(const Exchange& exchange) {
   }
 }
 
-[[gnu::flatten]] void CausalBound::add_inputs(const VoteRound& round) {
-  for (std::size_t index = 0; round.reset_servers.any() && index < sources_.size(); ++index) {
-    if (round.reset_servers[index]) {
+[[gnu::flatten]] void CausalBound::add_inputs(std::bitset<kMaxServerCount> reset_servers,
+                                              std::span<const Exchange> exchanges) {
+  for (std::size_t index = 0; reset_servers.any() && index < sources_.size(); ++index) {
+    if (reset_servers[index]) {
       reset_server(index);
     }
   }
-  for (const Exchange& exchange : round.exchanges) {
+  for (const Exchange& exchange : exchanges) {
     add_exchange(exchange);
   }
 }
 
-bool CausalBound::add_rounds(std::span<const VoteRound> rounds) {
-  return std::ranges::all_of(rounds, [&](const VoteRound& round) {
-    add_inputs(round);
-    return count_votes(round, &round == &rounds.back());
-  });
+bool CausalBound::add_rounds(const ExchangeLog& log, std::size_t first_index) {
+  for (std::size_t index = first_index; index < log.rounds.size(); ++index) {
+    add_inputs(log.rounds[index].reset_servers, log.get_exchanges(index));
+    if (!count_votes(log.rounds[index], index + 1 == log.rounds.size())) {
+      return false;
+    }
+  }
+  return true;
 }
 
 IntervalVote<UnixTime> CausalBound::collect_votes(

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bitset>
 #include <optional>
 #include <span>
 #include <vector>
@@ -28,6 +29,11 @@ class CausalBound {
       const ExchangeLog& log, const EstimatorSettings& settings,
       DeclarationMode declaration_mode = DeclarationMode::kApplied);
 
+  /// The same, without the inputs of the open round.
+  [[nodiscard]] static std::optional<CausalBound> replay_rounds(const ExchangeLog& log,
+                                                                const EstimatorSettings& settings,
+                                                                DeclarationMode declaration_mode);
+
   void reset_server(std::size_t server_index) { sources_[server_index] = {}; }
   void add_exchange(const Exchange& exchange);
   /// `limits` are those of one exchange, under get_integrator().
@@ -39,8 +45,8 @@ class CausalBound {
   /// Returns false if no time or no drift survives.
   [[nodiscard]] bool close_round(const VoteRound& round) { return count_votes(round, true); }
 
-  /// Does all of the above for each of `rounds`.
-  [[nodiscard]] bool add_rounds(std::span<const VoteRound> rounds);
+  /// Does all of the above for each closed round of `log` from `first_index` on.
+  [[nodiscard]] bool add_rounds(const ExchangeLog& log, std::size_t first_index);
 
   /// Returns the result of the last vote, or std::nullopt before the first quorum.
   [[nodiscard]] std::optional<BoundSnapshot> get_snapshot() const {
@@ -82,7 +88,7 @@ class CausalBound {
   [[nodiscard]] BoundTerms get_terms(CounterTime now) const;
 
  private:
-  void add_inputs(const VoteRound& round);
+  void add_inputs(std::bitset<kMaxServerCount> reset_servers, std::span<const Exchange> exchanges);
   /// No vote reads the verdicts, so only the last one of a series needs `sets_verdicts`.
   [[nodiscard]] bool count_votes(const VoteRound& round, bool sets_verdicts);
   /// A group whose servers have no time in common has lied, and is silent.

@@ -37,9 +37,9 @@ struct EarlierEnvelope {
 struct VoteRound {
   /// The servers whose limits from earlier rounds no longer count.
   std::bitset<kMaxServerCount> reset_servers;
-  /// Since the previous round, in the order of their arrival. Each has the weakest declarations
-  /// that its server has had since.
-  std::vector<Exchange> exchanges;
+  /// In ExchangeLog::exchanges, of those since the previous round.
+  std::size_t end_index = 0;
+
   CounterTime counter;
   /// The number that was tolerated at `counter`. A later, lower one does not apply to this round.
   std::size_t liar_count = 0;
@@ -51,14 +51,23 @@ struct VoteRound {
   std::vector<Interval<Duration>> margins;
 };
 
-struct CompactedLog;
-
 /// Everything on which the bound rests, apart from the settings. Removing an exchange or a round
 /// only removes evidence, so the bound of any such part holds too.
 struct ExchangeLog {
   /// The window: returns the counter value before which no exchange affects the bound.
   [[nodiscard]] CounterTime get_window_start() const {
     return inherited_bounds.empty() ? start : inherited_bounds.front().start;
+  }
+
+  /// Returns the index of the first exchange of a round. The open round follows the last one.
+  [[nodiscard]] std::size_t get_begin_index(std::size_t round_index) const {
+    return round_index == 0 ? 0 : rounds[round_index - 1].end_index;
+  }
+
+  [[nodiscard]] std::span<const Exchange> get_exchanges(std::size_t round_index) const {
+    return std::span(exchanges)
+        .first(round_index < rounds.size() ? rounds[round_index].end_index : exchanges.size())
+        .subspan(get_begin_index(round_index));
   }
 
   /// Whether the bound may rest on a `min_delay`, a `max_error` or `single_link`.
@@ -88,43 +97,20 @@ struct ExchangeLog {
   /// Renumbers the servers, and removes the exchanges of those that `state_indexes` lacks.
   void select_servers(const StateIndexes& state_indexes, std::size_t server_count);
 
-  /// Returns the log without whatever precedes `min_start`, and then without a first half that has
-  /// no exchanges. Rounds are merged until they are `spacing` apart. The spacing is smaller near
-  /// the first and the last round, and grows from `max_span` after the start on. A merged round
-  /// keeps each exchange that gives its server's tightest limit under some drift, so no server
-  /// affects the choice for another. With `drift`, it keeps only the tightest ones under those
-  /// limits, and has no links.
-  [[nodiscard]] CompactedLog make_compacted_log(CounterTime min_start, Duration spacing,
-                                                Duration max_span,
-                                                const std::optional<DriftInterval>& drift) const;
-
   CounterTime start;
   /// Oldest first, and all at the counter value `start`. Only the first one is in use.
   std::vector<InheritedBound> inherited_bounds;
   /// Oldest first.
   std::vector<VoteRound> rounds;
-  /// Has only `reset_servers` and `exchanges`, because its vote has not taken place.
-  VoteRound open_round;
+  /// In the order of their arrival. Each has the weakest declarations that its server has had
+  /// since. Those after the last round's belong to the open round, whose vote has not taken place.
+  std::vector<Exchange> exchanges;
+  /// The `reset_servers` of the open round.
+  std::bitset<kMaxServerCount> open_resets;
   /// A replay first learns the drift limits at `start` from this many rounds.
   std::size_t lookahead_round_count = 0;
   /// Applies to the whole window, until that starts after its end.
   std::optional<EarlierEnvelope> earlier_envelope;
-};
-
-/// Most rounds keep all of their exchanges when the window moves, so those are not copied.
-struct CompactedLog {
-  /// A round of `log` that lacks its exchanges, and the round of the source that has them.
-  struct Link {
-    std::size_t source_index;
-    std::size_t index;
-  };
-
-  /// The first call completes `log` from `source`, of which it was made. A second one restores
-  /// `source`.
-  void swap_linked_exchanges(ExchangeLog& source);
-
-  ExchangeLog log;
-  std::vector<Link> links;
 };
 
 /// Whether a declaration narrows the limits of `exchange`.

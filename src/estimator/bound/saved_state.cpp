@@ -1,6 +1,7 @@
 #include "estimator/bound/saved_state.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "common/tagged_codec.h"
@@ -60,7 +61,12 @@ void visit_tagged_fields(MaybeConst<Exchange> auto& exchange, auto&& visitor) {
   visitor(10, exchange.declared_send_latency);
 }
 
-void visit_tagged_fields(MaybeConst<VoteRound> auto& round, auto&& visitor) {
+/// A round is saved together with its exchanges.
+struct SavedRound : VoteRound {
+  std::vector<Exchange> exchanges;
+};
+
+void visit_tagged_fields(MaybeConst<SavedRound> auto& round, auto&& visitor) {
   auto reset_mask = static_cast<std::uint32_t>(round.reset_servers.to_ulong());
   visitor(1, reset_mask);
   if constexpr (!std::is_const_v<std::remove_reference_t<decltype(round)>>) {
@@ -89,10 +95,15 @@ void visit_tagged_fields(MaybeConst<EarlierEnvelope> auto& earlier, auto&& visit
   visitor(4, earlier.end);
 }
 
-void visit_tagged_fields(MaybeConst<SavedBound> auto& saved, auto&& visitor) {
+/// `rounds` replaces the rounds and the exchanges of the log.
+struct BoundMessage : SavedBound {
+  std::vector<SavedRound> rounds;
+};
+
+void visit_tagged_fields(MaybeConst<BoundMessage> auto& saved, auto&& visitor) {
   visitor(1, saved.log.start);
   visitor(2, saved.log.inherited_bounds);
-  visitor(3, saved.log.rounds);
+  visitor(3, saved.rounds);
   visitor(4, saved.log.lookahead_round_count);
   visitor(5, saved.sources);
   visitor(6, saved.last_envelope);
@@ -100,6 +111,24 @@ void visit_tagged_fields(MaybeConst<SavedBound> auto& saved, auto&& visitor) {
 }
 
 namespace {
+
+BoundMessage to_bound_message(SavedBound saved) {
+  BoundMessage message{std::move(saved)};
+  for (std::size_t index = 0; index < message.log.rounds.size(); ++index) {
+    const std::span exchanges = message.log.get_exchanges(index);
+    message.rounds.push_back({message.log.rounds[index], {exchanges.begin(), exchanges.end()}});
+  }
+  return message;
+}
+
+SavedBound from_bound_message(BoundMessage message) {
+  ExchangeLog& log = message.log;
+  for (const SavedRound& round : message.rounds) {
+    log.exchanges.insert(log.exchanges.end(), round.exchanges.begin(), round.exchanges.end());
+    log.rounds.emplace_back(round).end_index = log.exchanges.size();
+  }
+  return {std::move(log), std::move(message.sources), message.last_envelope};
+}
 
 /// Reads the layout of versions 2 to 5.
 std::optional<SavedBound> read_saved_interval(ByteReader& reader, std::uint32_t format_version) {
@@ -173,12 +202,13 @@ bool is_valid_log(const ExchangeLog& log) {
            counter == log.start && !time.is_empty() && !drift.is_empty() &&
            kSupportedDrifts.contains(drift.low) && kSupportedDrifts.contains(drift.high);
   };
-  const auto is_valid_round = [&](const VoteRound& round) {
+  const auto is_valid_round = [&](std::size_t index) {
+    const VoteRound& round = log.rounds[index];
     const CounterTime begin = std::exchange(previous, round.counter);
     return kSupportedCounters.contains(round.counter) && round.counter >= begin &&
            round.counter - begin <= 2 * kMaxIntegrationStep && round.liar_count < kMaxServerCount &&
            std::ranges::all_of(round.margins, is_valid_margin) &&
-           std::ranges::all_of(round.exchanges, [&](const Exchange& exchange) {
+           std::ranges::all_of(log.get_exchanges(index), [&](const Exchange& exchange) {
              return is_valid_exchange(exchange, {begin - kLiarWindow, round.counter});
            });
   };
@@ -187,7 +217,7 @@ bool is_valid_log(const ExchangeLog& log) {
     return false;
   }
   previous = log.start;
-  return std::ranges::all_of(log.rounds, is_valid_round);
+  return std::ranges::all_of(std::views::iota(std::size_t{0}, log.rounds.size()), is_valid_round);
 }
 
 /// A liar can cause any of these values, and must not make the state unreadable.
@@ -210,14 +240,16 @@ void clamp_values(SavedBound& saved) {
 }  // namespace
 
 void write_saved_bound(ByteWriter& writer, const std::optional<SavedBound>& saved) {
-  writer.write_string(saved ? TaggedEncoder::encode_message(*saved) : "");
+  writer.write_string(saved ? TaggedEncoder::encode_message(to_bound_message(*saved)) : "");
 }
 
 std::optional<SavedBound> read_saved_bound(ByteReader& reader, std::uint32_t format_version) {
   std::optional<SavedBound> saved;
   if (format_version >= 6) {
     if (const ByteView message = reader.read_sized_bytes(); !message.empty()) {
-      reader.require_valid(TaggedDecoder::decode_message(message, saved.emplace()));
+      BoundMessage decoded;
+      reader.require_valid(TaggedDecoder::decode_message(message, decoded));
+      saved = from_bound_message(std::move(decoded));
     }
   } else if (format_version >= 2) {
     saved = read_saved_interval(reader, format_version);
