@@ -70,6 +70,12 @@ struct ExchangeLog {
         .subspan(get_begin_index(round_index));
   }
 
+  /// Whether the rounds from `counter` on replace the earlier ones: each server of those has
+  /// several exchanges, and about as narrow a one, in every `period` that lies between `counter`
+  /// and the last round. No declaration affects the result, and a further server can only make it
+  /// false.
+  [[nodiscard]] bool is_steady_since(CounterTime counter, Duration period) const;
+
   /// Whether the bound may rest on a `min_delay`, a `max_error` or `single_link`.
   [[nodiscard]] bool has_declaration() const;
 
