@@ -5,13 +5,13 @@
 #include <functional>
 
 #include "bench/simulate/bound_sampler.h"
-#include "bench/simulate/scenario_description.h"
+#include "bench/simulate/daemon_inbox.h"
+#include "bench/simulate/daemon_settings.h"
 #include "client/page_reader.h"
 #include "client/page_writer.h"
 #include "client/recorded_span.h"
 #include "common/min_max.h"
 #include "common/prefetch.h"
-#include "history/history_recorder.h"
 #include "host/calibration_store.h"
 #include "host/save_scheduler.h"
 
@@ -42,29 +42,20 @@ struct SimulatedHost::Daemon {
         page_writer(machine.page_, {}, [&machine] { return machine.now_counter_; }),
         nonce_source(settings.seed),
         host(settings, store.load_calibrations(), page_writer, nonce_source, machine,
-             machine.now_counter_) {
-    if (machine.scenario_.hardware_timestamps) {
-      nic = std::make_unique<NicTimestamper>(machine.scenario_, machine.host_index_);
-    }
-  }
+             machine.now_counter_),
+        inbox(host, machine.scenario_, machine.host_index_) {}
 
   HostSettings settings;
   CalibrationStore store;
   PageWriter page_writer;
   SeededNonceSource nonce_source;
-  /// Starts shortly before the end of the warmup.
-  std::optional<HistoryRecorder> recorder;
   Host host;
-  std::unique_ptr<NicTimestamper> nic;
+  DaemonInbox inbox;
   /// The last result of get_next_timer(), and when the counter reaches it.
   std::optional<CounterTicks> timer_counter;
   sim::ScenarioTime timer_time{};
   ByteView pending_save;
   sim::ScenarioTime save_time = sim::kNever;
-  /// What happened while the daemon could not run. Each reply has its receive timestamp.
-  std::vector<std::pair<IncomingReply, CounterTicks>> waiting_replies;
-  std::vector<std::pair<PtpDelivery, CounterTicks>> waiting_ptp_results;
-  Duration suspended_duration{};
 };
 
 SimulatedHost::SimulatedHost(const sim::Scenario& scenario, const RunDescription& run,
@@ -73,6 +64,8 @@ SimulatedHost::SimulatedHost(const sim::Scenario& scenario, const RunDescription
     : scenario_(scenario),
       options_(options),
       host_index_(host_index),
+      observer_(options.observers.contains(host_index) ? options.observers.at(host_index)
+                                                       : nullptr),
       counter_(scenario, host_index),
       network_(scenario, host_index, counter_, queues, relays, [this] { return read_bound(); }),
       ptp_network_(scenario, host_index, std::bind_front(&sim::HostCounter::get_ticks, &counter_),
@@ -83,17 +76,8 @@ SimulatedHost::SimulatedHost(const sim::Scenario& scenario, const RunDescription
       honest_bound_(scenario, host_index, now_),
       scorer_(run, static_cast<std::uint32_t>(host_index)),
       faults_(sim::build_fault_schedule(scenario, host_index)),
-      disk_random_(scenario.seed, sim::RandomStream::kDisk, host_index) {
-  if (options.observers.contains(host_index)) {
-    observer_ = options.observers.at(host_index);
-  }
-  if (run.estimator == kProductionEstimatorName && !scenario.is_relay_fleet()) {
-    RefinementScorer::ResultHandler handle_result;
-    if (observer_ != nullptr) {
-      handle_result = std::bind_front(&SimulationObserver::handle_refinement, observer_);
-    }
-    refinement_scorer_.emplace(static_cast<std::uint32_t>(host_index), std::move(handle_result));
-  }
+      disk_random_(scenario.seed, sim::RandomStream::kDisk, host_index),
+      history_(scenario, run, host_index, page_, disk_, observer_) {
   advance_clock(now_);
   start_daemon();
 }
@@ -110,7 +94,7 @@ void SimulatedHost::reload_events() {
 }
 
 void SimulatedHost::run_epoch(sim::ScenarioTime epoch_end, Tally& tally) {
-  tally_ = &tally;
+  set_tally(tally);
   // A large fleet does not fit in the cache, so each epoch starts with this host's state evicted.
   counter_.prefetch_history();
   prefetch_range(page_.segments);
@@ -165,7 +149,7 @@ void SimulatedHost::plan_epoch(sim::ScenarioTime epoch_end, std::size_t worker_i
   if (!condition_.is_daemon_running()) {
     return;
   }
-  deliver_waiting_events();
+  daemon_->inbox.deliver_buffered_events(get_instant());
   daemon_->timer_counter.reset();
   PollScheduler scheduler = daemon_->host.get_poll_scheduler();
   scheduler.extrapolate_limits();
@@ -186,11 +170,9 @@ void SimulatedHost::plan_epoch(sim::ScenarioTime epoch_end, std::size_t worker_i
 }
 
 void SimulatedHost::record_totals(Tally& tally) {
-  tally_ = &tally;
-  update_history(true);
-  if (refinement_scorer_) {
-    refinement_scorer_->flush_probes(tally);
-  }
+  set_tally(tally);
+  history_.record_page(get_instant(), true);
+  history_.flush_probes();
   stop_daemon();
   traffic_.path_count = static_cast<std::int64_t>(network_.get_path_count());
   traffic_.elapsed = now_;
@@ -200,7 +182,7 @@ void SimulatedHost::record_totals(Tally& tally) {
 }
 
 WarmHostState SimulatedHost::export_state(Tally& tally) {
-  tally_ = &tally;
+  set_tally(tally);
   if (condition_.is_daemon_running() && !disk_.is_stalled()) {
     complete_save();
     daemon_->host.request_save(now_counter_);
@@ -215,9 +197,7 @@ void SimulatedHost::send_packet(std::size_t server_index, FlowId flow_id, ByteVi
     ptp_network_.send_message(server_index, packet, now_);
     return;
   }
-  if (daemon_->nic) {
-    daemon_->nic->record_request({now_, now_counter_});
-  }
+  daemon_->inbox.record_request(get_instant());
   network_.send_request(server_index, flow_id, packet, now_counter_, now_);
 }
 
@@ -250,25 +230,24 @@ void SimulatedHost::handle_exchange(const Exchange& exchange) {
 void SimulatedHost::handle_publication(const Segment& segment) {
   honest_bound_.handle_publication(to_counter_time(segment.start_counter));
   report_page();
-  update_history(false);
+  history_.record_page(get_instant());
 }
 
-void SimulatedHost::handle_withdrawal() {
-  if (daemon_ && daemon_->recorder) {
-    daemon_->recorder->record_withdrawal(now_counter_);
-  }
-}
+void SimulatedHost::handle_withdrawal() { history_.record_withdrawal(now_counter_); }
 
 void SimulatedHost::handle_alarm(const Alarm& alarm) {
   if (alarm.is_active) {
     tally_->record_alarm(std::string(get_name(alarm.kind)));
   }
-  if (daemon_ && daemon_->recorder) {
-    daemon_->recorder->record_alarm(alarm, now_counter_);
-  }
+  history_.record_alarm(alarm, now_counter_);
   if (observer_ != nullptr) {
     observer_->handle_alarm(alarm);
   }
+}
+
+void SimulatedHost::set_tally(Tally& tally) {
+  tally_ = &tally;
+  history_.set_tally(tally);
 }
 
 void SimulatedHost::report_page() {
@@ -294,63 +273,17 @@ sim::ScenarioTime SimulatedHost::find_timer_time() {
 }
 
 void SimulatedHost::receive_reply() {
-  const IncomingReply& reply = network_.get_next_reply();
-  if (!network_.is_port_open(reply)) {
-    network_.remove_next_reply();
-    return;
-  }
-  if (condition_.is_daemon_running()) {
-    deliver_reply(reply, now_counter_);
-  } else {
-    daemon_->waiting_replies.emplace_back(reply, now_counter_);
+  if (const IncomingReply& reply = network_.get_next_reply(); network_.is_port_open(reply)) {
+    daemon_->inbox.receive_reply(reply, get_instant(), condition_.is_daemon_running());
   }
   network_.remove_next_reply();
 }
 
-void SimulatedHost::deliver_reply(const IncomingReply& reply, CounterTicks receive_counter) {
-  std::optional<CounterTicks> transmit_counter;
-  if (daemon_->nic) {
-    const ExchangeCounters counters = daemon_->nic->convert_exchange(
-        {reply.request_departure, reply.request_departure.time + reply.request_host_latency,
-         reply.arrival.time - reply.arrival.host_latency, receive_counter},
-        {now_, now_counter_});
-    transmit_counter = counters.counter_send;
-    receive_counter = counters.counter_receive;
-  } else if (reply.was_request_held) {
-    transmit_counter = reply.request_departure.counter;
-  }
-  daemon_->host.handle_packet(reply.path_index, reply.packet.get_bytes(), receive_counter,
-                              now_counter_, transmit_counter);
-}
-
 void SimulatedHost::run_ptp_event() {
-  std::optional<PtpDelivery> delivery = ptp_network_.run_next_event(*tally_);
-  if (delivery && condition_.is_daemon_running()) {
-    deliver_ptp_result(*delivery, now_counter_);
-  } else if (delivery && daemon_) {
-    daemon_->waiting_ptp_results.emplace_back(std::move(*delivery), now_counter_);
-  }
-}
-
-void SimulatedHost::deliver_ptp_result(const PtpDelivery& delivery, CounterTicks receive_counter) {
-  if (const auto* reading = std::get_if<PhcReading>(&delivery.contents)) {
-    daemon_->host.handle_clock_reading(delivery.path_index, *reading, now_counter_);
-  } else {
-    daemon_->host.handle_packet(delivery.path_index, std::get<Bytes>(delivery.contents),
-                                receive_counter, now_counter_, delivery.transmit_counter);
-  }
-}
-
-void SimulatedHost::deliver_waiting_events() {
-  if (daemon_->suspended_duration > Duration::zero()) {
-    daemon_->host.handle_counter_discontinuity(std::exchange(daemon_->suspended_duration, {}),
-                                               now_counter_);
-  }
-  for (const auto& [reply, receive_counter] : std::exchange(daemon_->waiting_replies, {})) {
-    deliver_reply(reply, receive_counter);
-  }
-  for (const auto& [delivery, receive_counter] : std::exchange(daemon_->waiting_ptp_results, {})) {
-    deliver_ptp_result(delivery, receive_counter);
+  if (std::optional<PtpDelivery> delivery = ptp_network_.run_next_event(*tally_);
+      delivery && daemon_) {
+    daemon_->inbox.receive_ptp_result(std::move(*delivery), get_instant(),
+                                      condition_.is_daemon_running());
   }
 }
 
@@ -358,26 +291,6 @@ void SimulatedHost::complete_save() {
   if (std::exchange(daemon_->save_time, sim::kNever) != sim::kNever) {
     daemon_->host.handle_save_result(daemon_->store.save_calibration(daemon_->pending_save),
                                      now_counter_);
-  }
-}
-
-/// Records and flushes as curlewd does, so a power loss takes the blocks that it would take there.
-void SimulatedHost::update_history(bool is_last) {
-  if (!daemon_ || !refinement_scorer_ ||
-      (observer_ == nullptr && now_ < scenario_.warmup - kRefinementHorizon)) {
-    return;
-  }
-  std::optional<HistoryRecorder>& recorder = daemon_->recorder;
-  if (!recorder) {
-    recorder.emplace(page_, daemon_->settings, "");
-  }
-  recorder->record_page(now_counter_);
-  if (is_last || recorder->is_flush_due(now_counter_)) {
-    recorder->take_blocks(now_counter_, {}, [this](const HistoryBlock& block) {
-      if (!disk_.has_fault()) {
-        refinement_scorer_->add_block(block, *tally_);
-      }
-    });
   }
 }
 
@@ -407,13 +320,9 @@ void SimulatedHost::take_probe(bool is_scored) {
   if (observer_ != nullptr) {
     observer_->handle_probe(probe, reading);
   }
-  if (refinement_scorer_) {
-    refinement_scorer_->record_probe(probe, now_counter_, *tally_);
-  } else if (observer_ != nullptr) {
-    observer_->handle_refinement(std::nullopt);
-  }
+  history_.record_probe(probe, now_counter_);
   if (condition_.is_daemon_running()) {
-    update_history(false);
+    history_.record_page(get_instant());
   }
 }
 
@@ -451,9 +360,7 @@ void SimulatedHost::apply_fault(const sim::HostFault& fault) {
       stop_daemon();
       disk_.lose_power();
       page_ = {};
-      if (refinement_scorer_) {
-        refinement_scorer_->flush_probes(*tally_);
-      }
+      history_.flush_probes();
       break;
     case kStart:
       restart_daemon(fault, was_powered_off);
@@ -464,7 +371,7 @@ void SimulatedHost::apply_fault(const sim::HostFault& fault) {
     case kFreeze:
     case kThaw:
       if (daemon_) {
-        daemon_->suspended_duration += fault.amount;
+        daemon_->inbox.add_suspension(fault.amount);
       }
       break;
     case kDiskMode:
@@ -477,29 +384,7 @@ void SimulatedHost::apply_fault(const sim::HostFault& fault) {
 }
 
 void SimulatedHost::start_daemon() {
-  HostSettings settings;
-  settings.poll_interval = scenario_.poll_interval;
-  settings.min_poll_interval = scenario_.min_poll_interval;
-  settings.tolerated_liars = scenario_.tolerated_liars;
-  settings.route_floors = scenario_.route_floors;
-  settings.is_relay = scenario_.is_relay_fleet();
-  const std::size_t site_index = scenario_.get_site_index(host_index_);
-  for (const std::size_t index : scenario_.get_server_indexes(site_index)) {
-    settings.servers.push_back({.name = scenario_.servers[index].name,
-                                .association = {.use_interleaved_mode = true},
-                                .min_delays = scenario_.get_declared_delays(site_index, index),
-                                .group = scenario_.servers[index].group});
-    if (const sim::Server& server = scenario_.servers[index]; server.needs_max_error()) {
-      settings.servers.back().kind =
-          server.kind == sim::ServerKind::kPtp ? SourceKind::kPtp : SourceKind::kPhc;
-      settings.servers.back().max_error = server.max_error;
-    }
-  }
-  settings.counter_identity = {.machine_id = fmt::format("host-{}", host_index_),
-                               .boot_id = fmt::format("boot-{}", condition_.boot_index),
-                               .source_name = "simulated"};
-  settings.seed = sim::Random(scenario_.seed, sim::RandomStream::kDaemon, host_index_, now_.count())
-                      .draw_bits();
+  HostSettings settings = make_daemon_settings(scenario_, host_index_, condition_.boot_index, now_);
   if (options_.configure_host) {
     options_.configure_host(host_index_, condition_.boot_index, settings);
   }
@@ -508,7 +393,7 @@ void SimulatedHost::start_daemon() {
     return honest_bound_.observe_estimator(make_estimator(estimator_settings), estimator_settings);
   };
   daemon_ = std::make_unique<Daemon>(*this, std::move(settings));
-  update_history(false);
+  history_.handle_daemon_start(daemon_->settings, get_instant());
 }
 
 void SimulatedHost::restart_daemon(const sim::HostFault& fault, bool is_reboot) {
@@ -546,6 +431,7 @@ void SimulatedHost::stop_daemon() {
   if (progress.saved_calibration) {
     last_saved_ = observe_calibration(progress.saved_calibration);
   }
+  history_.handle_daemon_stop();
   daemon_.reset();
   network_.close_sockets();
   ptp_network_.cancel_reads();

@@ -8,7 +8,6 @@
 #include <vector>
 
 #include "bench/score/host_scorer.h"
-#include "bench/score/refinement_scorer.h"
 #include "bench/sim/host_condition.h"
 #include "bench/sim/host_counter.h"
 #include "bench/sim/probe_schedule.h"
@@ -17,6 +16,7 @@
 #include "bench/simulate/honest_bound.h"
 #include "bench/simulate/host_network.h"
 #include "bench/simulate/ptp_network.h"
+#include "bench/simulate/simulated_history.h"
 #include "bench/simulate/simulation.h"
 #include "curlew/clock_page.h"
 #include "host/host.h"
@@ -65,15 +65,14 @@ class SimulatedHost final : private HostActions {
   void handle_withdrawal() override;
   void handle_alarm(const Alarm& alarm) override;
 
+  [[nodiscard]] HostInstant get_instant() const { return {now_, now_counter_}; }
+  void set_tally(Tally& tally);
   void report_page();
   void advance_clock(sim::ScenarioTime time);
   sim::ScenarioTime find_timer_time();
   void receive_reply();
-  void deliver_reply(const IncomingReply& reply, CounterTicks receive_counter);
   void run_ptp_event();
-  void deliver_ptp_result(const PtpDelivery& delivery, CounterTicks receive_counter);
   void complete_save();
-  void update_history(bool is_last);
   void take_probe(bool is_scored);
   void take_resync_probe();
   Probe read_page(Reading& reading);
@@ -83,12 +82,11 @@ class SimulatedHost final : private HostActions {
   void start_daemon();
   void restart_daemon(const sim::HostFault& fault, bool is_reboot);
   void stop_daemon();
-  void deliver_waiting_events();
 
   const sim::Scenario& scenario_;
   const SimulationOptions& options_;
   std::size_t host_index_;
-  SimulationObserver* observer_ = nullptr;
+  SimulationObserver* observer_;
   Tally* tally_ = nullptr;
 
   sim::ScenarioTime now_{};
@@ -107,8 +105,6 @@ class SimulatedHost final : private HostActions {
   GroundTruth ground_truth_;
   HonestBound honest_bound_;
   HostScorer scorer_;
-  /// Unset for a reference estimator, whose bounds are no proofs, and for a relay.
-  std::optional<RefinementScorer> refinement_scorer_;
   ObservedTraffic traffic_;
   std::optional<ObservedCalibration> last_saved_;
 
@@ -118,6 +114,7 @@ class SimulatedHost final : private HostActions {
   sim::Random disk_random_;
   std::map<sim::ScenarioTime, sim::DiskImage> disk_snapshots_;
   ClockPage page_;
+  SimulatedHistory history_;
 };
 
 }  // namespace curlew

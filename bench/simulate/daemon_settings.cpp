@@ -1,0 +1,38 @@
+#include "bench/simulate/daemon_settings.h"
+
+#include <fmt/format.h>
+
+#include "bench/sim/random.h"
+
+namespace curlew {
+
+HostSettings make_daemon_settings(const sim::Scenario& scenario, std::size_t host_index,
+                                  std::size_t boot_index, sim::ScenarioTime start_time) {
+  HostSettings settings;
+  settings.poll_interval = scenario.poll_interval;
+  settings.min_poll_interval = scenario.min_poll_interval;
+  settings.tolerated_liars = scenario.tolerated_liars;
+  settings.route_floors = scenario.route_floors;
+  settings.is_relay = scenario.is_relay_fleet();
+  const std::size_t site_index = scenario.get_site_index(host_index);
+  for (const std::size_t index : scenario.get_server_indexes(site_index)) {
+    settings.servers.push_back({.name = scenario.servers[index].name,
+                                .association = {.use_interleaved_mode = true},
+                                .min_delays = scenario.get_declared_delays(site_index, index),
+                                .group = scenario.servers[index].group});
+    if (const sim::Server& server = scenario.servers[index]; server.needs_max_error()) {
+      settings.servers.back().kind =
+          server.kind == sim::ServerKind::kPtp ? SourceKind::kPtp : SourceKind::kPhc;
+      settings.servers.back().max_error = server.max_error;
+    }
+  }
+  settings.counter_identity = {.machine_id = fmt::format("host-{}", host_index),
+                               .boot_id = fmt::format("boot-{}", boot_index),
+                               .source_name = "simulated"};
+  settings.seed =
+      sim::Random(scenario.seed, sim::RandomStream::kDaemon, host_index, start_time.count())
+          .draw_bits();
+  return settings;
+}
+
+}  // namespace curlew
