@@ -58,7 +58,8 @@ TEST(WindowMoveTest, MovesByThreeStepsWhileAllPathsAreSteady) {
   Interval<Duration> lengths{Duration::max(), {}};
   for (int second = 0; second < 600; ++second) {
     run_bound(bound, network, 1s);
-    lengths = lengths.extend_to(get_window_length(bound, network));
+    lengths = lengths.extend_to(bound.get_snapshot().value().counter -
+                                bound.get_window()->get_log().get_window_start());
   }
   EXPECT_NEAR(to_seconds(lengths.low), 113, 1);
   EXPECT_LE(lengths.high, kLiarWindow);
