@@ -4,6 +4,7 @@ import argparse
 import asyncio
 import re
 import statistics
+import subprocess
 import tempfile
 import threading
 import time
@@ -11,7 +12,7 @@ from pathlib import Path
 
 from curlew_daemon import Host
 from fleet_runs import SERVERS, read_fleet_report
-from programs import read_cpu_seconds, run_program, wait_until
+from programs import build_command, measure_command, read_cpu_seconds, run_program, wait_until
 from prometheus import SCRAPE_INTERVAL_S, Prometheus, start_prometheus
 from scripted_server import start_scripted_servers
 from targets import format_target
@@ -89,6 +90,8 @@ def print_times(label: str, prometheus: Prometheus) -> None:
         f"{label}: median {statistics.median(times_s):.2f} s, slowest {max(times_s):.2f} s "
         f"{format_target(max(times_s), '<=', 5)}; Prometheus used {cpu_s:.1f} s of CPU meanwhile"
     )
+    usage = measure_command(build_command("curlewctl", "fleet", "--prometheus", prometheus.url), stdout=subprocess.DEVNULL)
+    print(f"  curlewctl: {usage.cpu_seconds:.2f} s of CPU, {usage.memory_mib:.0f} MiB")
     for incident in report["incidents"]:
         print(f"  {incident['summary']}; {incident['host_count']} hosts")
     for group in prometheus.query_api("rules")["groups"]:

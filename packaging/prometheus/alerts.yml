@@ -16,8 +16,15 @@ groups:
       - record: site_server:curlew_pollers:count
         expr: count by (site, server) (curlew_server_kind)
 
+      # In a large fault, these two metrics have many series, so each is read once.
+      - record: site_server:curlew_faults:count
+        expr: count by (site, server, fault, direction) (curlew_server_fault_age_seconds)
+
+      - record: site_server:curlew_delay_increase_seconds:avg
+        expr: avg by (site, server, fault, direction) (curlew_server_delay_increase_seconds)
+
       - record: site_server:curlew_silences:count
-        expr: count by (site, server) (curlew_server_fault_age_seconds{fault="silence"})
+        expr: sum by (site, server) (site_server:curlew_faults:count{fault="silence"})
 
       - record: site_server:curlew_reached:count
         expr: |
@@ -42,19 +49,19 @@ groups:
 
       - alert: CurlewIncident
         expr: |
-          count by (site, direction, fault) (
-            count by (site, direction, fault, instance) (curlew_server_delay_increase_seconds))
+          max by (site, direction, fault) (site_server:curlew_faults:count{direction!=""})
           >= on (site) group_left site:curlew_incident_hosts:min
         for: 15s
         labels: {severity: warning, cause: "{{ $labels.fault }}"}
         annotations:
           summary: >-
-            {{ $paths := printf `curlew_server_delay_increase_seconds{site=%q,direction=%q,fault=%q}`
+            {{ $paths := printf
+            `site_server:curlew_delay_increase_seconds:avg{site=%q,direction=%q,fault=%q}`
             $labels.site $labels.direction $labels.fault -}}
             {{ if eq $labels.direction "forward" }}Requests from {{ $value }} hosts to
             {{- else if eq $labels.direction "reverse" }}Replies to {{ $value }} hosts from
             {{- else }}Round trips from {{ $value }} hosts to{{ end }}
-            {{ range $index, $path := printf `count by (server) (%s)` $paths | query
+            {{ range $index, $path := query $paths
             | sortByLabel "server" }}{{ if $index }}, {{ end }}{{ $path.Labels.server }}{{ end }}
             {{ if eq $labels.fault "detour" }}take{{ else }}queue for{{ end }}
             {{ range printf `round(quantile(0.5, %s), 1e-4)` $paths | query }}
@@ -62,11 +69,11 @@ groups:
 
       - alert: CurlewIncident
         expr: |
-          count by (server) (curlew_server_fault_age_seconds{fault=~"wrong_time|outlier"})
+          sum by (server) (site_server:curlew_faults:count{fault=~"wrong_time|outlier"})
           > sum by (server) (site_server:curlew_pollers:count) / 2
-          or count by (server) (curlew_server_fault_age_seconds{fault="wrong_time"})
+          or sum by (server) (site_server:curlew_faults:count{fault="wrong_time"})
           and on (server) (
-            count by (site, server) (curlew_server_fault_age_seconds{fault="wrong_time"})
+            site_server:curlew_faults:count{fault="wrong_time"}
             >= on (site) group_left site:curlew_incident_hosts:min)
         for: 15s
         labels: {severity: warning, cause: wrong_server}
@@ -104,7 +111,7 @@ groups:
           site:curlew_cut_hosts:count
           or count by (site) (up{job="curlew", site!=""} == 0)
             >= 0.9 * count by (site) (up{job="curlew"}) > 1
-          and on () up{job="curlew"} == 1
+          and on () site:curlew_hosts:count
         for: 15s
         labels: {severity: warning, cause: cut_site}
         annotations:

@@ -7,9 +7,7 @@
 
 #include "audit/audit_wording.h"
 #include "common/duration_text.h"
-#include "common/number_text.h"
 #include "common/time_text.h"
-#include "ntp/local_reference.h"
 
 namespace curlew {
 namespace {
@@ -83,13 +81,6 @@ std::string format_system_clock(const SystemClockSummary& summary) {
              ? "not measured"
              : fmt::format("{} within tolerance; error up to {}", format_share(summary.durations),
                            format_duration(ceil<std::chrono::microseconds>(summary.max_error)));
-}
-
-std::string format_healthy_state(const std::optional<HealthyState>& state) {
-  return state ? fmt::format(" at stratum {}, root distance {}, reference age {}", state->stratum,
-                             format_duration(state->root_distance),
-                             format_duration(state->max_reference_age))
-               : "";
 }
 
 std::string join_names(const auto& names) { return fmt::format("{}", fmt::join(names, ", ")); }
@@ -332,59 +323,6 @@ AuditTable make_refined_failure_table(std::span<const AuditedHost* const> hosts,
   return table;
 }
 
-std::vector<AuditFinding> make_findings(const FleetReport& report) {
-  const std::string hosts = format_count(std::ssize(report.hosts), "host");
-  const std::string tolerance = format_duration(report.tolerance);
-  const auto format_hosts = [&hosts](std::size_t count) {
-    return fmt::format("{} of {}", format_count(static_cast<std::int64_t>(count)), hosts);
-  };
-  const std::string_view period =
-      report.is_period_stated ? "for the whole period" : "throughout their own records";
-  std::vector<AuditFinding> findings;
-  if (const std::size_t count = report.totals.failed_host_count; count != 0) {
-    findings.push_back({false, fmt::format("Failed: {} cannot show a bound within {} {}.",
-                                           format_hosts(count), tolerance, period)});
-    const std::size_t refined_count = report.totals.refined_failed_host_count;
-    findings.push_back(
-        {refined_count == 0 && report.untraceable_host_count == 0,
-         refined_count == 0
-             ? fmt::format("With refined bounds, {} stayed within {} {}.", hosts, tolerance, period)
-             : fmt::format("With refined bounds, {} still cannot show it.",
-                           format_hosts(refined_count))});
-  } else if (report.untraceable_host_count == 0) {
-    findings.push_back(
-        {true, fmt::format("Passed: {} stayed within {} {}.", hosts, tolerance, period)});
-  }
-  if (!report.is_period_stated) {
-    findings.push_back({false,
-                        "No common period: each host is graded over its own records, so a host "
-                        "that stopped recording can pass. Give --from and --to."});
-  }
-  if (const auto count = std::ranges::count(report.hosts, std::optional{false},
-                                            &AuditedHost::is_freeze_detectable);
-      count != 0) {
-    findings.push_back({false, fmt::format("Virtual machines: on {}, a freeze is not detectable "
-                                           "before the servers' next replies.",
-                                           format_hosts(count))});
-  }
-  if (const std::size_t count = report.untraceable_host_count; count != 0) {
-    findings.push_back(
-        {false,
-         fmt::format("Not traceable to UTC: {} followed servers that had only their local clocks.",
-                     format_hosts(count))});
-  }
-  if (const std::size_t count = report.failed_system_clock_count; count != 0) {
-    findings.push_back({false, fmt::format("System clock: {} cannot show that it stayed within {}.",
-                                           format_hosts(count), tolerance)});
-  } else {
-    findings.push_back(
-        {report.untraceable_host_count == 0,
-         fmt::format("System clock: it stayed within {} of the servers' time on every host.",
-                     tolerance)});
-  }
-  return findings;
-}
-
 std::vector<AuditRow> make_summary_rows(const AuditReport& report) {
   const AuditedHost& host = report.host;
   std::vector<AuditRow> rows = {{"Host", host.get_label()}, {"Machine ID", host.machine_id}};
@@ -414,53 +352,6 @@ std::vector<AuditRow> make_summary_rows(const FleetReport& report) {
       {"Failed periods outside incidents", std::to_string(report.count_unexplained_periods())}};
   append_grade_rows(rows, report.totals.period, report.tolerance, report.totals.durations);
   return rows;
-}
-
-std::vector<AuditTable> make_configuration_tables(const AuditedHost& host) {
-  AuditTable servers{
-      "Servers",
-      "The time servers of each configuration. A reference is the source that a server names for "
-      "its own time; stratum 1 is directly attached. The operator declared that no packet to or "
-      "from the server is faster than the delays, and that the healthy server is within the error. "
-      "Servers of one group count as one.",
-      {"Server", "Address", "References", "Declared forward delay", "Declared reverse delay",
-       "Declared error", "Group"}};
-  for (const ServerSummary& server : host.servers) {
-    std::vector<std::string> references;
-    references.reserve(server.references.size());
-    for (const ServerReference& reference : server.references) {
-      references.push_back(
-          fmt::format("{} (stratum {}{})", format_reference(reference), reference.stratum,
-                      is_local_reference(reference.stratum, reference.id) ? ", local clock" : ""));
-    }
-    std::ranges::sort(references);
-    const auto format_delay = [&server](Duration delay) {
-      return delay == Duration::zero()
-                 ? "-"
-                 : format_duration(delay) + (server.is_declaration_disproved ? " (disproved)" : "");
-    };
-    const auto& [min_delays, max_error, healthy_state] = server.declarations;
-    servers.rows.push_back(
-        {server.name, server.address, join_names(references), format_delay(min_delays.forward),
-         format_delay(min_delays.reverse),
-         max_error ? format_duration(*max_error) + format_healthy_state(healthy_state) : "-",
-         server.group.empty() ? "-" : server.group});
-  }
-  AuditTable fault_models{
-      "Declared fault models",
-      "Every bound assumes these limits: how many servers may be wrong in any way, how far the "
-      "oscillator's frequency may be from its nominal and from its long-term value, and how fast "
-      "it may change. 1 ppm is 1 us in each second.",
-      {"Wrong servers in any 3 minutes", "Nominal rate error", "Deviation from baseline",
-       "Rate change"}};
-  for (const HostDeclarations& declarations : host.declarations) {
-    fault_models.rows.push_back(
-        {std::to_string(declarations.tolerated_liar_count),
-         fmt::format("{:g} ppm", declarations.max_nominal_error.ppb / 1e3),
-         fmt::format("{:g} ppm", declarations.max_baseline_deviation.ppb / 1e3),
-         fmt::format("{:g} ppm/s", declarations.rate_change_limit_ppb_per_s / 1e3)});
-  }
-  return {servers, fault_models};
 }
 
 std::vector<AuditTable> make_fleet_tables(const FleetReport& report) {

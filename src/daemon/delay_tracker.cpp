@@ -102,16 +102,18 @@ void DelayTracker::add_block(const Block& block, double min_threshold_us,
   const auto get_excess_us = [this](const Block& other) {
     return other.get_level_us() - baseline_.get_level_us();
   };
+  const bool has_inherited_detour_ended =
+      inherited_increase_us_ > 0 && get_excess_us(block) < inherited_increase_us_ / 2;
   if (baseline_weight_ == 0 || get_excess_us(block) < -min_threshold_us ||
+      has_inherited_detour_ended ||
       (!increases_.empty() && block.begin - increases_.front().begin > kMaxIncreaseAge)) {
-    baseline_weight_ = 0;
+    baseline_weight_ = inherited_increase_us_ = 0;
     increases_.clear();
     blocks_ = {block};
     update_baseline(block);
   }
-  if (++block_count_ <= kStartupBlockCount &&
-      to_microseconds(source.route_increase) >= min_threshold_us) {
-    adopt_earlier_route(block, source);
+  if (++block_count_ <= kStartupBlockCount) {
+    adopt_earlier_route(block, source, min_threshold_us);
   }
   const double threshold_us = std::max(min_threshold_us, 2 * baseline_.spread_us[kRoundTripIndex]);
   attribute_step(block, threshold_us);
@@ -121,19 +123,26 @@ void DelayTracker::add_block(const Block& block, double min_threshold_us,
   if (increases_.empty() ? is_raised(block) && std::ranges::count_if(blocks_, is_raised) >= 2
                          : !is_low(block)) {
     update_increases(std::ranges::find_if_not(blocks_, is_low)->begin, threshold_us);
-  } else if (is_low(block) && is_low(blocks_.rbegin()[blocks_.size() > 1 ? 1 : 0])) {
+  } else if (increases_.empty() ? !is_raised(block) : is_low(blocks_.rbegin()[1])) {
     increases_.clear();
     update_baseline(block);
   }
 }
 
-/// The baseline may be from the new route, or from both routes.
-void DelayTracker::adopt_earlier_route(const Block& block, const SourceDiagnostics& source) {
-  if (source.min_round_trip) {
-    baseline_.min_us[kRoundTripIndex] =
-        std::min(baseline_.min_us[kRoundTripIndex],
-                 to_microseconds(*source.min_round_trip - source.route_increase));
+/// The baseline may be from the new route, or from both routes. The estimator's shortest round trip
+/// is that of a whole day, and on a busy path well below a block's. So it takes twice the
+/// threshold, and the baseline is learned anew after the detour.
+void DelayTracker::adopt_earlier_route(const Block& block, const SourceDiagnostics& source,
+                                       double min_threshold_us) {
+  const double shortest_us =
+      to_microseconds(source.min_round_trip.value_or(Duration{}) - source.route_increase);
+  const double increase_us =
+      std::min(block.min_us[kRoundTripIndex] - shortest_us, to_microseconds(source.route_increase));
+  if (increase_us < 2 * min_threshold_us) {
+    return;
   }
+  inherited_increase_us_ = increase_us;
+  baseline_.min_us[kRoundTripIndex] = std::min(baseline_.min_us[kRoundTripIndex], shortest_us);
   for (double& spread_us : baseline_.spread_us) {
     spread_us = std::min(spread_us, block.spread_us[kRoundTripIndex]);
   }

@@ -53,7 +53,8 @@ class DelayTracker {
   void remove_clock_steps(DelaySample& sample, double threshold_us);
   [[nodiscard]] Block summarize_samples() const;
   void add_block(const Block& block, double min_threshold_us, const SourceDiagnostics& source);
-  void adopt_earlier_route(const Block& block, const SourceDiagnostics& source);
+  void adopt_earlier_route(const Block& block, const SourceDiagnostics& source,
+                           double min_threshold_us);
   void update_baseline(const Block& block);
   void attribute_step(const Block& block, double threshold_us);
   void update_increases(CounterTime begin, double threshold_us);
@@ -68,6 +69,8 @@ class DelayTracker {
   /// The mean of the blocks without an increase, and its weight in blocks.
   Block baseline_;
   double baseline_weight_ = 0;
+  /// Not zero while the baseline is the estimator's earlier route.
+  double inherited_increase_us_ = 0;
   /// The block against which the next step of the minimum delays is measured.
   std::optional<Block> reference_;
   /// The sum of the steps of each direction's minimum delay since the baseline.

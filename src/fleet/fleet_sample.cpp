@@ -51,6 +51,9 @@ class ObservationBuilder {
           add_host_fault(labels, HostFaultKind::kRebooted).begin = subtract_age(sample.value);
         }
         break;
+      case FleetMetric::kScrapeAge:
+        scrape_ages_[labels.instance] = round_to_duration(1e9 * limit_value(sample.value));
+        break;
       case FleetMetric::kDaemonDown:
         add_host_fault(labels, HostFaultKind::kDaemonDown);
         break;
@@ -66,6 +69,9 @@ class ObservationBuilder {
 
   FleetObservation take_observation() {
     for (ObservedHostFault& fault : observation_.host_faults) {
+      if (fault.kind == HostFaultKind::kRebooted) {
+        *fault.begin -= get_scrape_age(fault.host_index);
+      }
       if (const auto time = last_report_times_.find(fault.host_index);
           time != last_report_times_.end() && !fault.begin) {
         fault.begin = time->second;
@@ -79,12 +85,20 @@ class ObservationBuilder {
       return fault.begin == UnixTime{} ||
              (is_delay(fault.kind) && fault.delay_increase == Duration::zero());
     });
+    for (ObservedPathFault& fault : observation_.path_faults) {
+      fault.begin -= get_scrape_age(fault.host_index);
+    }
     return std::move(observation_);
   }
 
  private:
   [[nodiscard]] UnixTime subtract_age(double age_s) const {
     return observation_.time - round_to_duration(1e9 * limit_value(age_s));
+  }
+
+  [[nodiscard]] Duration get_scrape_age(std::size_t host_index) const {
+    const auto age = scrape_ages_.find(observation_.hosts[host_index].name);
+    return age == scrape_ages_.end() ? Duration{} : age->second;
   }
 
   std::size_t find_host(const FleetLabels& labels) {
@@ -133,6 +147,7 @@ class ObservationBuilder {
   FleetObservation observation_;
   // The keys point into the samples.
   std::unordered_map<std::string_view, std::size_t> host_indexes_;
+  std::unordered_map<std::string_view, Duration> scrape_ages_;
   std::map<std::pair<std::size_t, HostFaultKind>, std::size_t> host_fault_indexes_;
   std::map<std::tuple<std::size_t, std::string_view, PathFaultKind, PathDirection>, std::size_t>
       path_fault_indexes_;

@@ -18,11 +18,12 @@ enum class FleetMetric : std::uint8_t {
   kPollerCount,  ///< With `server`.
   kWideBoundCount,
   kOutdatedCount,
-  // Of one `instance`. An age is in seconds, and is NaN if it is unknown.
+  // Of one `instance`. An age is in seconds.
   kFaultAge,        ///< With `server`, `fault` and, for a delay, `direction`.
   kDelayIncrease,   ///< With the same labels.
   kUnsynchronized,  ///< With `limit`.
   kBootAge,
+  kScrapeAge,  ///< It adds to the ages of the faults and of the boot.
   kDaemonDown,
   kUnreachable,
   kLastReportAge,  ///< Of the daemon of a host with one of the previous two.
@@ -59,7 +60,7 @@ enum class ErrorDetail : std::uint8_t { kText, kType };
                                                                     FleetMetric metric,
                                                                     ErrorDetail error_detail);
 
-/// The ages in `samples` are as of `time`.
+/// The ages in `samples` are as of `time`, or of their scrape.
 [[nodiscard]] FleetObservation make_observation(std::span<const FleetSample> samples,
                                                 UnixTime time);
 

@@ -63,7 +63,8 @@ TEST(DelayTrackerTest, NoStepOfAClockBeginsAFaultOrGivesAWrongDirection) {
     SCOPED_TRACE(seed);
     TrackedPath path{std::mt19937(seed)};
     const auto step_clock = [&path] {
-      path.offset_us += (path.random() % 2 == 0 ? 1 : -1) * 1e4 * (1 + path.random() % 100);
+      path.offset_us +=
+          (path.random() % 2 == 0 ? 1 : -1) * 1e4 * static_cast<double>(1 + path.random() % 100);
     };
     for (int index = 0; index < 20; ++index) {
       step_clock();
@@ -106,6 +107,15 @@ TEST(DelayTrackerTest, DetourBeforeTheStartHasNoDirection) {
   TrackedPath path{.forward_us = 3000, .source = {.min_round_trip = 3360us, .route_increase = 3ms}};
   EXPECT_THAT(path.run_polls(30s), ElementsAre(is_detour(PathDirection::kUnknown, 3ms)));
   path.forward_us = 0;
+  EXPECT_THAT(path.run_polls(30s), IsEmpty());
+}
+
+TEST(DelayTrackerTest, BusyPathAboveTheShortestRoundTripOfTheDayHasNoDetour) {
+  TrackedPath path{.forward_us = 600, .source = {.min_round_trip = 960us, .route_increase = 600us}};
+  EXPECT_THAT(path.run_polls(30s), IsEmpty());
+  path = {.forward_us = 3600, .source = {.min_round_trip = 3960us, .route_increase = 3600us}};
+  EXPECT_THAT(path.run_polls(30s), testing::SizeIs(1));
+  path.forward_us = 600;
   EXPECT_THAT(path.run_polls(30s), IsEmpty());
 }
 

@@ -100,7 +100,7 @@ CASES["unscraped"] = (
 )
 CASES["noise"] = (
     make_faults("a", ["b1"], "outlier")
-    | make_series("curlew_server_delay_increase_seconds", ["a0"], 1e-3, fault="detour")
+    | make_series("curlew_server_fault_age_seconds", ["a0"], 30, fault="detour", direction="forward")
     | make_series("curlew_host_uptime_seconds", ["a0", "a1", "b0"], 20),
     [],
 )

@@ -20,7 +20,7 @@ struct PrometheusQuery {
   std::optional<UnixTime> time;
 };
 
-/// Transfers counts for the healthy hosts, and series only for the faults. Fails if no host
+/// Transfers one series for each host, and those of the faults. Fails if no host
 /// matches.
 [[nodiscard]] Result<FleetObservation> query_prometheus(const PrometheusQuery& query,
                                                         const HttpCredentials& credentials,

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <set>
 
 #include "common/text.h"
 #include "common/time_text.h"
@@ -14,44 +15,41 @@ namespace {
 
 /// About ten times the faults of every path of 40,000 hosts.
 constexpr std::size_t kMaxQueryResponseSize = std::size_t{1} << 29;
-/// A longer list would exceed the limits of Prometheus on a regular expression.
-constexpr std::size_t kMaxInstanceListSize = 2000;
+/// Prometheus runs each query on one thread.
+constexpr std::size_t kMaxInstanceListSize = 500;
 
 struct MetricQuery {
   FleetMetric metric{};
   std::string expression;
 };
 
-/// Each "{0}" is the selector. An age is advanced from its scrape to the time of the query.
-constexpr auto kFleetExpressions = std::to_array<std::pair<FleetMetric, std::string_view>>({
+using MetricExpression = std::pair<FleetMetric, std::string_view>;
+
+// In these, "{0}" is the selector. Prometheus takes time for each series that it reads, and several
+// times as much for each that it joins, so the client does the joining.
+
+constexpr auto kFleetExpressions = std::to_array<MetricExpression>({
     {FleetMetric::kHostCount, "count by (site) (curlew_daemon_up{0})"},
     {FleetMetric::kPollerCount, "count by (site, server) (curlew_server_kind{0})"},
     {FleetMetric::kWideBoundCount,
      "count(curlew_error_bound_seconds{0} < +Inf > curlew_tolerance_seconds{0})"},
     {FleetMetric::kOutdatedCount,
-     "count(curlew_daemon_up{0} == 1 unless curlew_min_delay_increase_seconds{0})"},
-    {FleetMetric::kFaultAge,
-     "max by (instance, site, server, fault, direction) (curlew_server_fault_age_seconds{0} + "
-     "time() "
-     "- timestamp(curlew_server_fault_age_seconds{0}))"},
-    {FleetMetric::kDelayIncrease,
-     "max by (instance, site, server, fault, direction) (curlew_server_delay_increase_seconds{0})"},
+     "count(curlew_uptime_seconds{0}) - (count(curlew_min_delay_increase_seconds{0}) or "
+     "vector(0))"},
+    {FleetMetric::kFaultAge, "curlew_server_fault_age_seconds{0}"},
+    {FleetMetric::kDelayIncrease, "curlew_server_delay_increase_seconds{0}"},
     {FleetMetric::kUnsynchronized,
-     "max by (instance, site, limit) (curlew_limit{0} and ignoring (limit) curlew_synchronized{0} "
-     "== 0)"},
-    {FleetMetric::kBootAge,
-     "min by (instance, site) ((curlew_host_uptime_seconds{0} < {1}) + time() - "
-     "timestamp(curlew_host_uptime_seconds{0}))"},
-    {FleetMetric::kDaemonDown, "max by (instance, site) (curlew_daemon_up{0} == 0)"},
-    {FleetMetric::kUnreachable,
-     "max by (instance, site) (up{0} == 0 unless on (instance) curlew_daemon_up{0})"},
+     "curlew_limit{0} and ignoring (limit) curlew_synchronized{0} == 0"},
+    {FleetMetric::kBootAge, "curlew_host_uptime_seconds{0} < {1}"},
+    {FleetMetric::kScrapeAge, "time() - timestamp(curlew_daemon_up{0})"},
+    {FleetMetric::kDaemonDown, "curlew_daemon_up{0} == 0"},
+    {FleetMetric::kUnreachable, "up{0} == 0 unless on (instance) curlew_daemon_up{0}"},
 });
 
-/// The resolution falls with the age of the outage, to 10 minutes for the last day.
+/// "{1}" is one of kOutageRanges. Each finds the older outages, with a lower resolution.
 constexpr std::string_view kLastReportExpression =
-    "time() - max by (instance, site) (max_over_time(timestamp(curlew_uptime_seconds{0})[30s:1s]) "
-    "or max_over_time(timestamp(curlew_uptime_seconds{0})[10m:10s]) "
-    "or max_over_time(timestamp(curlew_uptime_seconds{0})[1d:10m]))";
+    "time() - max_over_time(timestamp(curlew_uptime_seconds{0})[{1}])";
+constexpr std::array kOutageRanges = {"30s:1s", "10m:10s", "1d:10m"};
 
 std::string quote_promql_text(std::string_view text) {
   std::string quoted = "\"";
@@ -144,20 +142,25 @@ class PrometheusClient {
 
 /// A host that is down exports nothing, so its site and the start of its outage are in the past.
 std::vector<MetricQuery> make_outage_queries(const std::vector<FleetSample>& samples,
-                                             const std::string& matchers) {
-  std::vector<std::string> patterns;
+                                             const std::string& matchers, std::string_view range) {
+  std::set<std::string_view> instances;
   for (const FleetSample& sample : samples) {
     if (sample.metric == FleetMetric::kDaemonDown || sample.metric == FleetMetric::kUnreachable) {
-      patterns.push_back(escape_regex_text(sample.labels.instance));
+      instances.insert(sample.labels.instance);
+    } else if (sample.metric == FleetMetric::kLastReportAge) {
+      instances.erase(sample.labels.instance);
     }
   }
+  std::vector<std::string> patterns;
+  std::ranges::transform(instances, std::back_inserter(patterns), escape_regex_text);
   std::vector<MetricQuery> queries;
   for (std::size_t index = 0; index < patterns.size(); index += kMaxInstanceListSize) {
     const auto part =
         std::span(patterns).subspan(index, std::min(kMaxInstanceListSize, patterns.size() - index));
     const std::string selector = fmt::format(
         "{{instance=~{},{}}}", quote_promql_text(fmt::to_string(fmt::join(part, "|"))), matchers);
-    queries.push_back({FleetMetric::kLastReportAge, fmt::format(kLastReportExpression, selector)});
+    queries.push_back(
+        {FleetMetric::kLastReportAge, fmt::format(kLastReportExpression, selector, range)});
   }
   return queries;
 }
@@ -196,7 +199,10 @@ Result<FleetObservation> query_prometheus(const PrometheusQuery& query,
                                            to_seconds(kRebootVisibility))});
   }
   CURLEW_RETURN_IF_ERROR(client.run_queries(queries, time, samples));
-  CURLEW_RETURN_IF_ERROR(client.run_queries(make_outage_queries(samples, matchers), time, samples));
+  for (const std::string_view range : kOutageRanges) {
+    CURLEW_RETURN_IF_ERROR(
+        client.run_queries(make_outage_queries(samples, matchers, range), time, samples));
+  }
   FleetObservation observation = make_observation(samples, *time);
   if (observation.sites.empty()) {
     return make_failure("{} has no Curlew host with the labels {{{}}} at {}; check --label",
