@@ -83,8 +83,9 @@ struct SnapshotHeap::State {
     first_block->next_list = std::exchange(shared_lists[size_class], first_block);
   }
 
-  /// Returns at least `size` bytes, or none if the heap is full. Requires `mutex`. All hosts' vectors
-  /// grow at the same time, so the blocks that they release are reusable only if they are split.
+  /// Returns at least `size` bytes, or none if the heap is full. Requires `mutex`. All hosts'
+  /// vectors grow at the same time, so the blocks that they release are reusable only if they are
+  /// split.
   std::span<std::uint8_t> take_chunk(std::size_t size) {
     for (std::size_t size_class = find_size_class(std::max(size, kMinSplitBlockSize));
          size_class < kSizeClassCount; ++size_class) {

@@ -30,14 +30,14 @@ MAX_RATIOS = {
         "storm, from a snapshot": 0.1,
         "storm-realistic-short, from a snapshot": 0.02,
         # The next three restore the speed of release 0.4.0.
-        "audit, steady network": 0.333,
-        "audit, busy network": 0.333,
+        "audit, no violation": 0.333,
+        "audit, sawtooth": 0.333,
         "convert_system_time": 0.625,
     }
 }
 
 # The name, the reader of a score, and the target.
-Figure = tuple[str, Callable[[Any], float | None], Relation, float]
+Figure = tuple[str, Callable[[Any], Any], Relation, float]
 LONGEST_WAIT: Figure = (
     "longest wait at a server, ms",
     lambda score: max(queue["max_wait_us"] for queue in score["server_queues"]) / 1000,
@@ -68,6 +68,9 @@ class Comparison:
         self.host_count = host_count
 
     def run_command(self, program: Path, *arguments: object) -> subprocess.CompletedProcess[str]:
+        # The previous release cannot open a result store of this build.
+        for path in self.directory.glob("curlew-results.db*"):
+            path.unlink()
         return run_program(program, *arguments, cwd=self.directory, timeout=TIMEOUT_SECONDS)
 
     def measure_cpu_seconds(self, program: Path, *arguments: object, message: str = "") -> float:
@@ -82,7 +85,7 @@ class Comparison:
     def print_ratios(self, unit: str, measure_old: Measure, measures: dict[str, Measure]) -> None:
         functions = [measure_old, *measures.values()]
         rounds = [[measure() for measure in functions] for _ in range(ROUND_COUNT)]
-        old_samples, *new_samples = map(list, zip(*rounds, strict=True))
+        old_samples, *new_samples = [list[float](row) for row in zip(*rounds, strict=True)]
         for name, samples in zip(measures, new_samples, strict=True):
             ratio = statistics.median(samples) / statistics.median(old_samples)
             max_ratio = MAX_RATIOS.get(self.version, {}).get(name, DEFAULT_MAX_RATIO)
@@ -135,16 +138,17 @@ class Comparison:
 
     def compare_audit(self) -> None:
         """Both builds read one history, in the format of the previous release."""
-        for name, options, tolerance in (("steady", [], "1ms"), ("busy", ["--noisy"], "50us")):
-            (self.directory / name).mkdir()
-            generator = self.old_programs / "history_generator"
-            self.run_command(generator, name, "--duration=720h", *options).check_returncode()
-            arguments = ("audit", f"--state-dir={name}", f"--tolerance={tolerance}")
+        (self.directory / "host").mkdir()
+        generator = self.old_programs / "history_generator"
+        self.run_command(generator, "host", "--duration=720h").check_returncode()
+        # The generated bound crosses 201 us in every second.
+        for name, tolerance in (("no violation", "1ms"), ("sawtooth", "201us")):
+            arguments = ("audit", "--state-dir=host", f"--tolerance={tolerance}")
             measure_old, measure_new = (
                 partial(self.measure_cpu_seconds, programs / "curlewctl", *arguments)
                 for programs in (self.old_programs, PROGRAM_DIRECTORY)
             )
-            self.print_ratios("720 h, CPU s", measure_old, {f"audit, {name} network": measure_new})
+            self.print_ratios("720 h, CPU s", measure_old, {f"audit, {name}": measure_new})
 
     def measure_conversion_ns(self, programs: Path) -> float:
         result = self.run_command(programs / "packet_timestamp_benchmark", "--packets=1000")

@@ -74,7 +74,7 @@ TEST(WarmupSnapshotTest, DeferringEventsChangesNoRandomScore) {
     const sim::Scenario scenario = draw_warm_scenario(index);
     deferred_count += scenario.events.size() - plan_warmup(scenario).scenario.events.size();
     EXPECT_EQ(format_score_json(score_simulation(scenario)),
-                format_score_json(score_simulation(scenario, {.defers_events = false})))
+              format_score_json(score_simulation(scenario, {.defers_events = false})))
         << sim::format_scenario(scenario);
   }
   EXPECT_GT(deferred_count, get_scenario_count());
