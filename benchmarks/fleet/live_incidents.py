@@ -71,7 +71,9 @@ def measure_run(name: str, options: argparse.Namespace, directory: Path) -> str:
         alerts = run.prometheus.query_api("alerts")["alerts"]
         if options.keep_histories:
             for index, state in enumerate(run.list_state_directories()):
-                shutil.copytree(state / "history", options.keep_histories / f"{name}/{index}/history")
+                shutil.copytree(
+                    state / "history", options.keep_histories / f"{name}/{index}/history"
+                )
     lines = [f"== {name}: {report_count} reports"]
     lines += [
         f"{fault.cause}: exact from {delays_s.get(fault.cause, float('inf')):.0f} s on"

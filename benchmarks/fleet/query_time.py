@@ -1,8 +1,10 @@
-"""Times `curlewctl fleet` on a Prometheus that scrapes thousands of copies of one host's metrics."""
+"""Times `curlewctl fleet` on a Prometheus that scrapes many copies of the metrics of one host."""
 
 import argparse
 import asyncio
 import re
+import resource
+import socket
 import statistics
 import subprocess
 import tempfile
@@ -33,7 +35,9 @@ def record_metrics(directory: Path) -> list[str]:
         host = Host(directory, [], settings)
         with host.start_daemon():
             host.wait_for_sync()
-            text = run_program("curlewctl", "metrics", "--runtime-dir", host.runtime_directory).stdout
+            text = run_program(
+                "curlewctl", "metrics", "--runtime-dir", host.runtime_directory
+            ).stdout
     return [line for line in text.splitlines() if line[0] != "#" and "host_uptime" not in line]
 
 
@@ -44,12 +48,19 @@ class Exporters:
     def __init__(self, lines: list[str]) -> None:
         self.is_storm = False
         self._text = "\n".join(lines) + "\n"
-        self._loop = asyncio.new_event_loop()
-        server = self._loop.run_until_complete(
-            asyncio.start_server(self._serve_connection, "127.0.0.1", 0, backlog=4096)
-        )
-        self.address = f"127.0.0.1:{server.sockets[0].getsockname()[1]}"
-        threading.Thread(target=self._loop.run_forever, daemon=True).start()
+        listener = socket.create_server(("127.0.0.1", 0), backlog=4096)
+        listener.setblocking(False)
+        self.address = f"127.0.0.1:{listener.getsockname()[1]}"
+        server = self._accept_connections(listener)
+        threading.Thread(target=asyncio.run, args=[server], daemon=True).start()
+
+    async def _accept_connections(self, listener: socket.socket) -> None:
+        tasks: set[asyncio.Task[None]] = set()
+        while True:
+            connection, _ = await asyncio.get_running_loop().sock_accept(listener)
+            tasks.add(asyncio.create_task(self._serve_connection(connection)))
+            if len(tasks) >= resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 2:
+                _, tasks = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
 
     def _format_metrics(self, index: int) -> str:
         uptime_s = 60 if self.is_storm and index % 10 == 3 else 86_400
@@ -64,9 +75,8 @@ class Exporters:
             text += f'curlew_server_fault_age_seconds{{server="{server}",fault="wrong_time"}} 20\n'
         return text.replace("synchronized 1", f"synchronized {index % 2}")
 
-    async def _serve_connection(
-        self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
-    ) -> None:
+    async def _serve_connection(self, connection: socket.socket) -> None:
+        reader, writer = await asyncio.open_connection(sock=connection)
         try:
             while True:
                 index = int((await reader.readuntil(b"\r\n\r\n")).split()[1][1:])
@@ -90,7 +100,10 @@ def print_times(label: str, prometheus: Prometheus) -> None:
         f"{label}: median {statistics.median(times_s):.2f} s, slowest {max(times_s):.2f} s "
         f"{format_target(max(times_s), '<=', 5)}; Prometheus used {cpu_s:.1f} s of CPU meanwhile"
     )
-    usage = measure_command(build_command("curlewctl", "fleet", "--prometheus", prometheus.url), stdout=subprocess.DEVNULL)
+    usage = measure_command(
+        build_command("curlewctl", "fleet", "--prometheus", prometheus.url),
+        stdout=subprocess.DEVNULL,
+    )
     print(f"  curlewctl: {usage.cpu_seconds:.2f} s of CPU, {usage.memory_mib:.0f} MiB")
     for incident in report["incidents"]:
         print(f"  {incident['summary']}; {incident['host_count']} hosts")

@@ -47,9 +47,13 @@ groups:
           count by (server) (
             site_server:curlew_reached:count unless on (site) site:curlew_cut_hosts:count)
 
+      # Bulk transfers give some hosts up to 1 ms, so that takes a quarter of the site.
       - alert: CurlewIncident
         expr: |
-          max by (site, direction, fault) (site_server:curlew_faults:count{direction!=""})
+          max by (site, direction, fault) (
+            site_server:curlew_faults:count and site_server:curlew_delay_increase_seconds:avg >= 1e-3
+            or site_server:curlew_faults:count{direction!=""}
+              >= on (site) group_left site:curlew_hosts:count / 4)
           >= on (site) group_left site:curlew_incident_hosts:min
         for: 15s
         labels: {severity: warning, cause: "{{ $labels.fault }}"}

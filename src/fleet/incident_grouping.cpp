@@ -17,6 +17,9 @@ constexpr Duration kMaxRebootSpacing = std::chrono::minutes{2};
 constexpr std::size_t kMinRebootCount = 3;
 /// A rebooted host has its time again within this duration.
 constexpr Duration kMaxRebootRecovery = std::chrono::minutes{1};
+/// A bulk transfer can add this much to the paths of one host, and a tenth of all hosts may have
+/// one.
+constexpr Duration kMaxRoutineDelay = std::chrono::milliseconds{1};
 
 bool is_delay_incident(const Incident& incident) {
   return incident.cause == kDetour || incident.cause == kCongestion;
@@ -151,14 +154,16 @@ void join_incidents(const FleetObservation& observation, std::vector<Incident>& 
 }
 
 /// Returns whether the evidence is more than the noise of a few paths: that of two hosts and 1% of
-/// the sites' hosts, or of all of them, or of a host that has lost its time.
+/// the sites' hosts, or 25% for a small delay, or of all of them, or of a host without time.
 bool is_significant(const FleetObservation& observation, const Incident& incident,
                     const std::vector<bool>& is_unsynchronized) {
   const std::size_t count = incident.host_indexes.size();
   const std::size_t site_host_count = count_site_hosts(observation, incident);
+  const bool is_small_delay =
+      is_delay_incident(incident) && incident.delay_increase < kMaxRoutineDelay;
   return !incident.host_fault_indexes.empty() || incident.cause == kDeadServer ||
          incident.cause == kCutSite || count >= site_host_count ||
-         (count > 1 && 100 * count >= site_host_count) ||
+         (count > 1 && (is_small_delay ? 4 : 100) * count >= site_host_count) ||
          std::ranges::any_of(incident.host_indexes,
                              [&](std::size_t index) { return is_unsynchronized[index]; });
 }

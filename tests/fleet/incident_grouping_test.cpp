@@ -187,6 +187,15 @@ TEST(IncidentGroupingTest, RoutineRebootsAndSinglePathsAreNoIncident) {
   EXPECT_EQ(group_incidents(fleet.observation).isolated_fault_indexes.size(), 3U);
 }
 
+TEST(IncidentGroupingTest, SmallDelayTakesAQuarterOfTheSite) {
+  TestFleet fleet({12});
+  const PathFault queue{PathFaultKind::kCongestion, PathDirection::kForward, 600us};
+  fleet.add_path_faults({0, 1}, fleet.servers, queue);
+  EXPECT_THAT(fleet.describe_incidents(), IsEmpty());
+  fleet.add_path_faults({2}, fleet.servers, queue);
+  EXPECT_THAT(fleet.describe_incidents(), testing::SizeIs(1));
+}
+
 using ExpectedIncident = std::tuple<IncidentCause, PathDirection, Names, std::vector<std::size_t>>;
 
 /// Adds a random subset of the kinds of fault, each on other servers, and returns their incidents.
@@ -220,7 +229,8 @@ std::set<ExpectedIncident> add_random_faults(TestFleet& fleet, std::mt19937& ran
   const auto direction = draw_flag() ? PathDirection::kForward : PathDirection::kReverse;
   for (const bool is_detour : {true, false}) {
     std::vector<std::size_t> hosts = fleet.list_hosts(sites[random() % 2]);
-    hosts.resize(2 + random() % (hosts.size() - 1));
+    const std::size_t min_count = 2 + (is_detour ? 0 : hosts.size() / 4);
+    hosts.resize(min_count + random() % (hosts.size() - min_count + 1));
     Names names(servers.begin() + 1, servers.begin() + 2 + random() % 3);
     std::ranges::sort(names);
     if (draw_flag()) {

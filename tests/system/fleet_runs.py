@@ -62,7 +62,9 @@ class Sites:
     ) -> None:
         """The network is that of storm-realistic-short, with or without its conditions."""
         text = (SOURCE_DIRECTORY / "scenarios/storm-realistic-short.toml").read_text()
-        network = text[text.index("server = [") : text.index("event =" if is_noisy else "condition =")]
+        network = text[
+            text.index("server = [") : text.index("event =" if is_noisy else "condition =")
+        ]
         sites = ", ".join(f'{{name = "{key}", hosts = {len(getattr(self, key))}}}' for key in "abc")
         events = ",\n".join(
             f'{{at = "{WARMUP_S + fault.start_s}s", {keys}}}'

@@ -69,5 +69,5 @@ def start_prometheus(
     ) as process:
         prometheus = Prometheus(address, process.pid)
         if not options:
-            wait_until(lambda: prometheus.query_api("query", query="1"), "Prometheus")
+            wait_until(lambda: bool(prometheus.query_api("query", query="1")), "Prometheus")
         yield prometheus

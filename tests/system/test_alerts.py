@@ -68,7 +68,11 @@ def test_alerts_on_the_stream(
             "interval": "1m",
             "input_series": [{"series": f"curlew_stream_{metric}", "values": values}],
             "promql_expr_test": [
-                {"eval_time": "20m", "expr": query, "exp_samples": [{"labels": "{}", "value": count}]}
+                {
+                    "eval_time": "20m",
+                    "expr": query,
+                    "exp_samples": [{"labels": "{}", "value": count}],
+                }
             ],
         }
         for count, values in enumerate([quiet_values, firing_values])

@@ -72,7 +72,9 @@ def test_hosts_without_time_daemon_or_exporter_keep_their_site(tmp_path: Path) -
         )
         assert exporter.stdout is not None
         target = exporter.stdout.readline().split()[-1]
-        url = stack.enter_context(start_prometheus(tmp_path, {"": [target]}, scrape_interval_s=1)).url
+        url = stack.enter_context(
+            start_prometheus(tmp_path, {"": [target]}, scrape_interval_s=1)
+        ).url
 
         def wait_for_cause(cause: str, *arguments: str) -> Any:
             def find_incident() -> Any:

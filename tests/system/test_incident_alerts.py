@@ -20,7 +20,9 @@ Series = dict[str, float]
 
 def make_series(name: str, hosts: Iterable[str], value: float, **labels: str) -> Series:
     text = "".join(f',{key}="{label}"' for key, label in labels.items())
-    return {f'{name}{{job="curlew",instance="{host}",site="{host[0]}"{text}}}': value for host in hosts}
+    return {
+        f'{name}{{job="curlew",instance="{host}",site="{host[0]}"{text}}}': value for host in hosts
+    }
 
 
 def make_faults(sites: str, servers: Iterable[str], fault: str, **labels: str) -> Series:
@@ -35,7 +37,10 @@ def make_faults(sites: str, servers: Iterable[str], fault: str, **labels: str) -
 
 
 def make_alert(summary: str, **labels: str) -> dict[str, object]:
-    return {"exp_labels": {"severity": "warning", **labels}, "exp_annotations": {"summary": summary}}
+    return {
+        "exp_labels": {"severity": "warning", **labels},
+        "exp_annotations": {"summary": summary},
+    }
 
 
 CUT_SUMMARY = "4 hosts are cut off from the other sites, or have lost power."
@@ -67,7 +72,9 @@ CASES: dict[str, tuple[Series, list[dict[str, object]]]] = {
         make_faults("abc", ["b2"], "silence"),
         [
             make_alert(
-                "b2 gives no site a usable reply. 12 hosts poll it.", cause="dead_server", server="b2"
+                "b2 gives no site a usable reply. 12 hosts poll it.",
+                cause="dead_server",
+                server="b2",
             )
         ],
     ),
@@ -100,7 +107,9 @@ CASES["unscraped"] = (
 )
 CASES["noise"] = (
     make_faults("a", ["b1"], "outlier")
-    | make_series("curlew_server_fault_age_seconds", ["a0"], 30, fault="detour", direction="forward")
+    | make_series(
+        "curlew_server_fault_age_seconds", ["a0"], 30, fault="detour", direction="forward"
+    )
     | make_series("curlew_host_uptime_seconds", ["a0", "a1", "b0"], 20),
     [],
 )
