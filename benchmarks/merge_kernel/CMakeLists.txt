@@ -1,0 +1,2 @@
+curlew_add_program(slice_benchmark curlew_stream curlew_cli)
+target_include_directories(slice_benchmark PRIVATE ${PROJECT_SOURCE_DIR}/tests)
