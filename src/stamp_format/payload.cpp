@@ -8,6 +8,8 @@
 #include <new>
 #include <utility>
 
+#include "stamp_format/simd_lanes.h"
+
 namespace curlew::stamp_format {
 namespace {
 
@@ -85,91 +87,135 @@ ColumnHeader encode_column(std::span<const RecordedEvent> events, const auto& ge
   return header;
 }
 
-/// Adds the differences from `first_index` on to `value`, and stores each sum.
-template <std::size_t kPlaneCount>
-void accumulate_deltas(std::uint64_t min_delta, Bytes planes, std::size_t first_index,
-                       std::uint64_t value, std::span<std::uint64_t> values) {
-  const std::size_t plane_size = planes.size() / std::max<std::size_t>(kPlaneCount, 1);
-  for (std::size_t index = 0; index < values.size(); ++index) {
-    std::uint64_t delta = min_delta;
-    for (std::size_t plane = 0; plane != kPlaneCount; ++plane) {
-      delta += static_cast<std::uint64_t>(planes[plane * plane_size + first_index + index])
-               << (8 * plane);
+/// Stores the differences from `first_index` on.
+[[gnu::always_inline]] inline void expand_planes(const ColumnHeader& header, Bytes planes,
+                                                 std::size_t plane_size, std::size_t first_index,
+                                                 std::size_t count,
+                                                 std::uint64_t* __restrict deltas) {
+  const std::uint64_t min_delta = header.min_delta;
+  const auto* bytes = reinterpret_cast<const std::uint8_t*>(planes.data());
+  if (header.bit_count == kPackedBitCount) {
+    const auto expand_one = [&](std::size_t index) {
+      return min_delta + (bytes[index / kValuesPerPackedByte] >>
+                              (index % kValuesPerPackedByte * kPackedBitCount) & 3U);
+    };
+    std::size_t index = first_index;
+    const std::size_t end_index = first_index + count;
+    for (; index < end_index && index % kValuesPerPackedByte != 0; ++index) {
+      *deltas++ = expand_one(index);
     }
-    values[index] = value += delta;
+    for (; index < end_index; index += kValuesPerPackedByte, deltas += kLaneCount) {
+      const std::uint64_t byte = bytes[index / kValuesPerPackedByte];
+      store_lanes(((Lanes{} + byte) >> Lanes{0, 2, 4, 6} & 3) + min_delta, deltas);
+    }
+    return;
+  }
+  std::fill_n(deltas, count, min_delta);
+  for (std::size_t plane = 0; plane < header.get_plane_count(); ++plane, bytes += plane_size) {
+    std::size_t index = 0;
+    for (; index + kLaneCount <= count; index += kLaneCount) {
+      std::uint32_t word = 0;
+      std::memcpy(&word, bytes + first_index + index, sizeof word);
+      Lanes sums;
+      load_lanes(deltas + index, sums);
+      store_lanes(sums + (((Lanes{} + word) >> Lanes{0, 8, 16, 24} & 0xff) << (8 * plane)),
+                  deltas + index);
+    }
+    for (; index < count; ++index) {
+      deltas[index] += std::uint64_t{bytes[first_index + index]} << (8 * plane);
+    }
   }
 }
 
-void accumulate_packed_deltas(std::uint64_t min_delta, Bytes plane, std::size_t first_index,
-                              std::uint64_t value, std::span<std::uint64_t> values) {
-  for (std::size_t index = first_index; std::uint64_t & result : values) {
-    const auto byte = static_cast<std::uint64_t>(plane[index / kValuesPerPackedByte]);
-    result = value += min_delta + (byte >> (index++ % kValuesPerPackedByte * kPackedBitCount) & 3);
-  }
-}
-
-/// Consumes one column of `bytes`, and decodes its `values` from `first_index` on. `last_value`
-/// precedes them. Returns false if the column is malformed.
-bool decode_column(Bytes& bytes, std::size_t event_count, std::size_t first_index,
-                   std::uint64_t last_value, std::span<std::uint64_t> values) {
-  static constexpr std::array kAccumulators{
-      accumulate_deltas<0>, accumulate_deltas<1>, accumulate_deltas<2>,
-      accumulate_deltas<3>, accumulate_deltas<4>, accumulate_deltas<5>,
-      accumulate_deltas<6>, accumulate_deltas<7>, accumulate_deltas<8>};
+/// Consumes one column of `bytes`, and stores for `count` values from `first_index` on how much
+/// each exceeds its predecessor, which is 0 for the block's first. It may overwrite kLaneCount more.
+/// Returns false if the column is malformed.
+CURLEW_SIMD_CLONES bool decode_column(Bytes& bytes, std::size_t event_count,
+                                      std::size_t first_index, std::size_t count,
+                                      std::uint64_t* deltas) {
   ColumnHeader header{};
   if (bytes.size() < sizeof header) {
     return false;
   }
   std::memcpy(&header, bytes.data(), sizeof header);
-  const std::size_t size =
-      sizeof header + header.get_plane_count() * header.get_plane_size(event_count - 1);
-  if (bytes.size() < size) {
+  const std::size_t plane_size = header.get_plane_size(event_count - 1);
+  const std::size_t size = sizeof header + header.get_plane_count() * plane_size;
+  if (bytes.size() < size ||
+      (header.bit_count != kPackedBitCount &&
+       (header.bit_count % 8 != 0 || header.get_plane_count() > kMaxPlaneCount))) {
     return false;
   }
-  const Bytes planes = bytes.first(size).subspan(sizeof header);
   if (first_index == 0) {
-    last_value = values[0] = header.first_value;
-    values = values.subspan(1);
+    *deltas++ = header.first_value;
+    --count;
     ++first_index;
   }
-  if (header.bit_count == kPackedBitCount) {
-    accumulate_packed_deltas(header.min_delta, planes, first_index - 1, last_value, values);
-  } else if (header.bit_count % 8 == 0 && header.get_plane_count() <= kMaxPlaneCount) {
-    kAccumulators[header.get_plane_count()](header.min_delta, planes, first_index - 1, last_value,
-                                            values);
-  } else {
-    return false;
-  }
+  expand_planes(header, bytes.subspan(sizeof header), plane_size, first_index - 1, count, deltas);
   bytes = bytes.subspan(size);
   return true;
 }
 
-/// Returns false if an event is invalid or outside the limits of `header`. Extends
-/// `time_range_ns` by the events' times.
-bool assemble_events(const BlockHeader& header, const std::uint64_t* values,
-                     std::span<RecordedEvent> events,
-                     std::pair<std::int64_t&, std::int64_t&> time_range_ns) {
-  const FileTotals totals = header.totals;
+using ColumnDeltas = std::array<std::uint64_t*, kColumnCount>;
+
+/// Adds up the differences, from `last_values` on, and writes every member of `events` but the kind.
+/// The summary assumes that all are synchronized, and is false if that needs a closer look.
+CURLEW_SIMD_CLONES DecodedSummary assemble_events(const ColumnDeltas& deltas,
+                                                  std::array<std::uint64_t, kColumnCount>& last_values,
+                                                  std::span<RecordedEvent> events) {
+  static_assert(offsetof(RecordedEvent, event_id) == 3 * sizeof(std::uint64_t));
+  using Halves [[gnu::vector_size(sizeof(Lanes))]] = std::uint32_t;
+  // The lanes are the time, the two distances and the identifier.
+  Lanes values;
+  load_lanes(&last_values[1], values);
+  Halves maxima{};
+  const auto [kinds, times, earliest_distances, latest_distances, event_ids] = deltas;
   const std::size_t count = events.size();
+  visit_rows({times, earliest_distances, latest_distances, event_ids}, count,
+             [&](const Lanes& differences, std::size_t index) __attribute__((always_inline)) {
+               values += differences;
+               const auto halves = reinterpret_cast<Halves>(values);
+               maxima = halves > maxima ? halves : maxima;
+               store_stamp(__builtin_shufflevector(values, values, 0, 0, 0, 0), values, &events[index]);
+               events[index].kind = EventKind::kSynchronized;
+             });
+  store_lanes(values, &last_values[1]);
+  std::uint64_t kind_bits = last_values[0] | kinds[0];
+  std::uint64_t gap_bits = 0;
+  for (std::size_t index = 1; index < count; ++index) {
+    kind_bits |= kinds[index];
+    gap_bits |= times[index];
+  }
+  // With these limits, no sum overflows.
+  constexpr unsigned kMaxGapBitCount = 48;
+  constexpr std::int64_t kMaxTimeNs = std::int64_t{1} << 62;
+  const std::int64_t first_ns = events[0].stamp.time_ns;
+  return {(kind_bits | gap_bits >> kMaxGapBitCount | maxima[3] | maxima[5]) == 0 &&
+              -kMaxTimeNs < first_ns && first_ns < kMaxTimeNs,
+          maxima[2], maxima[4]};
+}
+
+/// Sets the kind of each event, from `kind` on. Returns false if one is invalid or outside the
+/// limits of `totals`. Extends `time_range_ns` by the events' times.
+bool check_events(const FileTotals totals, const std::uint64_t* kind_deltas, std::uint64_t& last_kind,
+                  std::span<RecordedEvent> events,
+                  std::pair<std::int64_t&, std::int64_t&> time_range_ns) {
   std::int64_t min_time_ns = time_range_ns.first;
   std::int64_t max_time_ns = time_range_ns.second;
-  for (std::size_t index = 0; index < count; ++index) {
-    const std::uint64_t kind = values[index];
-    const auto time_ns = static_cast<std::int64_t>(values[count + index]);
-    const std::uint64_t below_ns = values[2 * count + index];
-    const std::uint64_t above_ns = values[3 * count + index];
-    const Stamp stamp{time_ns, static_cast<std::int64_t>(time_ns - below_ns),
-                      static_cast<std::int64_t>(time_ns + above_ns)};
-    events[index] = {stamp, values[4 * count + index], static_cast<EventKind>(kind)};
+  std::uint64_t kind = last_kind;
+  for (RecordedEvent& event : events) {
+    kind += *kind_deltas++;
+    const auto [time_ns, earliest_ns, latest_ns] = event.stamp;
     std::uint64_t max_distance_ns = totals.max_distance_ns;
     if (kind != 0) [[unlikely]] {
       if (kind > static_cast<std::uint64_t>(EventKind::kAppendCounter)) {
         return false;
       }
-      max_distance_ns = has_interval(events[index].kind) ? UINT64_MAX : 0;
+      event.kind = static_cast<EventKind>(kind);
+      max_distance_ns = has_interval(event.kind) ? UINT64_MAX : 0;
     }
-    if (stamp.earliest_ns > time_ns || stamp.latest_ns < time_ns || below_ns > max_distance_ns ||
-        above_ns > max_distance_ns) [[unlikely]] {
+    if (earliest_ns > time_ns || latest_ns < time_ns ||
+        get_distance_ns(earliest_ns, time_ns) > max_distance_ns ||
+        get_distance_ns(time_ns, latest_ns) > max_distance_ns) [[unlikely]] {
       return false;
     }
     if (has_estimate(static_cast<EventKind>(kind))) [[likely]] {
@@ -183,8 +229,9 @@ bool assemble_events(const BlockHeader& header, const std::uint64_t* values,
       return false;
     }
   }
+  last_kind = kind;
   time_range_ns = std::pair{min_time_ns, max_time_ns};
-  return min_time_ns >= header.min_time_ns && max_time_ns <= totals.max_time_ns;
+  return true;
 }
 
 }  // namespace
@@ -229,7 +276,7 @@ Bytes PayloadEncoder::encode_events(std::span<const RecordedEvent> events) {
 PayloadDecoder::PayloadDecoder()
     : context_(ZSTD_createDCtx(), ZSTD_freeDCtx),
       columns_(kMaxColumnsSize),
-      values_(kColumnCount * kMaxBlockEventCount) {
+      values_(kColumnCount * (kMaxBlockEventCount + kLaneCount)) {
   if (!context_) {
     throw std::bad_alloc();
   }
@@ -256,6 +303,7 @@ DecodeStatus PayloadDecoder::open_block(const BlockHeader& header, Bytes bytes, 
   block.columns_.assign(columns_.begin(), columns_.begin() + static_cast<std::ptrdiff_t>(size));
   block.min_time_ns_ = BlockHeader{}.min_time_ns;
   block.max_time_ns_ = kNoTimeNs;
+  block.last_values_ = {};
   return DecodeStatus::kOk;
 }
 
@@ -265,19 +313,30 @@ DecodeStatus PayloadDecoder::decode_next(OpenBlock& block, std::span<RecordedEve
     return DecodeStatus::kOk;
   }
   Bytes columns = block.columns_;
+  const BlockHeader& header = block.header_;
+  ColumnDeltas deltas{};
   for (std::size_t column = 0; column < kColumnCount; ++column) {
-    const auto values = std::span(values_).subspan(column * count, count);
-    if (!decode_column(columns, block.header_.event_count, block.read_count_,
-                       block.last_values_[column], values)) {
+    deltas[column] = &values_[column * (count + kLaneCount)];
+    if (!decode_column(columns, header.event_count, block.read_count_, count, deltas[column])) {
       return DecodeStatus::kInvalidContent;
     }
-    block.last_values_[column] = values.back();
   }
   block.read_count_ += count;
-  return columns.empty() &&
-                 assemble_events(block.header_, values_.data(), events,
-                                 {block.min_time_ns_, block.max_time_ns_}) &&
-                 (block.get_unread_count() > 0 || block.min_time_ns_ == block.header_.min_time_ns)
+  DecodedSummary& summary = block.summary_ = assemble_events(deltas, block.last_values_, events);
+  summary.is_sorted_and_synchronized &=
+      events[0].stamp.time_ns >= block.max_time_ns_ &&
+      std::max(summary.max_earliest_distance_ns, summary.max_latest_distance_ns) <=
+          header.totals.max_distance_ns;
+  if (summary.is_sorted_and_synchronized) [[likely]] {
+    block.min_time_ns_ = std::min(block.min_time_ns_, events.front().stamp.time_ns);
+    block.max_time_ns_ = events.back().stamp.time_ns;
+  } else if (!check_events(header.totals, deltas[0], block.last_values_[0], events,
+                           {block.min_time_ns_, block.max_time_ns_})) {
+    return DecodeStatus::kInvalidContent;
+  }
+  return columns.empty() && block.min_time_ns_ >= header.min_time_ns &&
+                 block.max_time_ns_ <= header.totals.max_time_ns &&
+                 (block.get_unread_count() > 0 || block.min_time_ns_ == header.min_time_ns)
              ? DecodeStatus::kOk
              : DecodeStatus::kInvalidContent;
 }

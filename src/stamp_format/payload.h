@@ -26,11 +26,20 @@ class PayloadEncoder {
   std::vector<std::byte> payload_;
 };
 
+/// Describes the events of one PayloadDecoder::decode_next().
+struct DecodedSummary {
+  bool is_sorted_and_synchronized = false;  ///< May be false although they are.
+  // These two are valid only if that is true.
+  std::uint64_t max_earliest_distance_ns = 0;
+  std::uint64_t max_latest_distance_ns = 0;
+};
+
 /// A block whose events are decoded a few at a time. It takes about as much memory as its payload,
 /// so a reader can keep one for each of thousands of files.
 class OpenBlock {
  public:
   [[nodiscard]] std::size_t get_unread_count() const { return header_.event_count - read_count_; }
+  [[nodiscard]] const DecodedSummary& get_decoded_summary() const { return summary_; }
 
  private:
   friend class PayloadDecoder;
@@ -42,6 +51,7 @@ class OpenBlock {
   // Of the decoded events that have an estimate.
   std::int64_t min_time_ns_ = 0;
   std::int64_t max_time_ns_ = 0;
+  DecodedSummary summary_;
 };
 
 /// Keeps no state between blocks, so one for each thread serves any number of files.

@@ -34,6 +34,7 @@ class BlockCursor {
   /// next call.
   [[nodiscard]] Result<std::span<const stamp_format::RecordedEvent>> decode_events(
       std::size_t max_count = stamp_format::kMaxBlockEventCount);
+  [[nodiscard]] const stamp_format::DecodedSummary& get_decoded_summary() const { return open_block_.get_decoded_summary(); }
   [[nodiscard]] bool has_unread_events() const { return open_block_.get_unread_count() > 0; }
 
   void advance_past(const stamp_format::LocatedBlock& block);

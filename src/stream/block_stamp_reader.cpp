@@ -247,6 +247,10 @@ Result<bool> BlockStampReader::open_next_block() {
   prefetch_range(std::span(batch.events.data() + batch.events.size(),
                            std::min(count, batch.events.capacity() - batch.events.size())));
   CURLEW_ASSIGN_OR_RETURN(const auto events, cursor_.decode_events(count));
+  if (const auto& summary = cursor_.get_decoded_summary();
+      summary.is_sorted_and_synchronized && append_sorted(batch, events, summary)) [[likely]] {
+    return true;
+  }
   for (const RecordedEvent& event : events) {
     if (event.kind != EventKind::kSynchronized ||
         !append_synchronized(batch, event.stamp, event.event_id)) [[unlikely]] {
@@ -263,13 +267,14 @@ void BlockStampReader::append_estimate(EventBatch& batch, const RecordedEvent& e
                           : event.kind == EventKind::kAppendEstimate ? EstimateKind::kAppendTime
                                                                      : EstimateKind::kUnproved);
   } else if (reference_.has_value()) {
-    append_unsynchronized(batch, {reference_.convert_counter(event.stamp.time_ns)}, event.event_id,
+    const std::int64_t time_ns = reference_.convert_counter(event.stamp.time_ns);
+    append_unsynchronized(batch, {time_ns, time_ns, time_ns}, event.event_id,
                           event.kind == EventKind::kCounter ? EstimateKind::kBackdated
                                                             : EstimateKind::kBackdatedAppendTime);
   } else {
-    const bool is_first = get_last_time_ns() == TimeSlice::kMinNs;
-    append_unsynchronized(batch, {is_first ? get_initial_time_ns() : get_last_time_ns()},
-                          event.event_id);
+    const std::int64_t key_ns =
+        get_last_time_ns() == TimeSlice::kMinNs ? get_initial_time_ns() : get_last_time_ns();
+    append_unsynchronized(batch, {key_ns, key_ns, key_ns}, event.event_id);
   }
 }
 

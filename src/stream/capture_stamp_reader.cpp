@@ -73,6 +73,7 @@ class CaptureStampReader final : public StampReader {
   /// mergecap orders packets with the same timestamp arbitrarily and hides their interfaces, and a
   /// conversion of its output leaves no record of that.
   [[nodiscard]] bool has_ordered_ties() const override { return false; }
+  [[nodiscard]] bool has_interfaces() const override { return true; }
 
  private:
   Result<std::optional<CapturedPacket>> read_packet() {

@@ -19,14 +19,17 @@ struct StampedEvent {
   static constexpr std::size_t kMaxTextSize = (std::size_t{1} << 23) - 1;
   static constexpr std::uint32_t kMaxSourceCount = 1U << 19;
   static constexpr std::uint32_t kMaxInterfaceCount = 1U << 12;
+  // In get_attribute_bits().
+  static constexpr std::uint64_t kUncertainBit = std::uint64_t{1} << 32;
+  static constexpr std::uint64_t kSynchronizedBit = std::uint64_t{1} << 40;
 
   /// `time_ns` is the sort key. For an unsynchronized event it is the estimate or, without one, the
   /// key of its predecessor, and the ends are valid only for EstimateKind::kProved.
   Stamp stamp;
   /// The event identifier, or if `text_size` is not 0, an offset into EventBatch::text.
   std::uint64_t payload;
-  /// Until OverlapMarker releases the event, a packet's interface index times kMaxSourceCount is
-  /// added, because a file's order holds only within one interface.
+  /// 0 in a reader's batch. Until OverlapMarker releases the event, a packet's interface index times
+  /// kMaxSourceCount is added, because a file's order holds only within one interface.
   std::uint32_t source_index;
   /// The event may be out of true order with another one.
   bool is_uncertain : 1;
@@ -36,12 +39,16 @@ struct StampedEvent {
 
   [[nodiscard]] std::int64_t get_time_ns() const { return stamp.time_ns; }
 
-  /// Sets every member after `payload` in one store, for a synchronized event without text.
-  void set_synchronized(std::uint32_t index, bool is_marked) {
-    constexpr std::uint64_t kSynchronizedBit = std::uint64_t{1} << 40;
-    const std::uint64_t word = index | std::uint64_t{is_marked} << 32 | kSynchronizedBit;
-    std::memcpy(reinterpret_cast<char*>(this) + offsetof(StampedEvent, source_index), &word,
-                sizeof word);
+  /// These access all members after `payload` as one word, whose low half is `source_index`.
+  [[nodiscard]] std::uint64_t get_attribute_bits() const {
+    std::uint64_t bits = 0;
+    std::memcpy(&bits, reinterpret_cast<const char*>(this) + offsetof(StampedEvent, source_index),
+                sizeof bits);
+    return bits;
+  }
+  void set_attribute_bits(std::uint64_t bits) {
+    std::memcpy(reinterpret_cast<char*>(this) + offsetof(StampedEvent, source_index), &bits,
+                sizeof bits);
   }
 
   /// Returns whether get_time_ns() is the event's own time or estimate.

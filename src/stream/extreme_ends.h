@@ -6,6 +6,9 @@
 
 namespace curlew {
 
+/// A group that differs from every group, itself included.
+inline constexpr std::uint32_t kUnorderedGroup = std::numeric_limits<std::uint32_t>::max() - 1;
+
 /// Finds the most extreme of a set of interval ends, leaving out any one group of them.
 template <typename IsBeyond>
 class ExtremeEnds {
@@ -13,15 +16,15 @@ class ExtremeEnds {
   static constexpr std::uint32_t kNoGroup = std::numeric_limits<std::uint32_t>::max();
 
   void add_end(std::int64_t time_ns, std::uint32_t group) {
-    if (IsBeyond{}(second_.time_ns, time_ns)) {
+    if (!is_candidate(time_ns)) {
       return;
     }
     if (!IsBeyond{}(first_.time_ns, time_ns)) {
-      if (first_.group != group) {
+      if (differs_from_first(group)) {
         second_ = first_;
       }
       first_ = {time_ns, group};
-    } else if (group != first_.group) {
+    } else if (differs_from_first(group)) {
       second_ = {time_ns, group};
     }
   }
@@ -42,8 +45,18 @@ class ExtremeEnds {
 
   /// Returns whether a group other than `group` has an end at or beyond `time_ns`.
   [[nodiscard]] bool reaches_time(std::int64_t time_ns, std::uint32_t group) const {
-    const End end = first_.group != group ? first_ : second_;
+    const End end = differs_from_first(group) ? first_ : second_;
     return end.group != kNoGroup && !IsBeyond{}(time_ns, end.time_ns);
+  }
+
+  /// Returns whether add_end() can change anything for `time_ns`.
+  [[nodiscard]] bool is_candidate(std::int64_t time_ns) const {
+    return !IsBeyond{}(second_.time_ns, time_ns);
+  }
+
+  /// Returns whether reaches_time() holds for every group.
+  [[nodiscard]] bool reaches_time_twice(std::int64_t time_ns) const {
+    return second_.group != kNoGroup && !IsBeyond{}(time_ns, second_.time_ns);
   }
 
   /// Returns whether an end in `opposite` meets one of these from another group.
@@ -60,6 +73,10 @@ class ExtremeEnds {
     std::int64_t time_ns = IsBeyond{}(0, 1) ? TimeLimits::max() : TimeLimits::min();
     std::uint32_t group = kNoGroup;
   };
+
+  [[nodiscard]] bool differs_from_first(std::uint32_t group) const {
+    return group != first_.group || group == kUnorderedGroup;
+  }
 
   End first_;
   End second_;  ///< From another group than `first_`.

@@ -1,142 +1,133 @@
 #include "stream/merge_round.h"
 
 #include <tbb/parallel_for.h>
+#include <tbb/task_arena.h>
 
 #include <algorithm>
-#include <array>
-#include <limits>
 #include <random>
-#include <tuple>
-#include <utility>
-
-#include "common/prefetch.h"
-#include "stream/range_sorter.h"
 
 namespace curlew {
 namespace {
 
-/// Enough time ranges to occupy the threads; few enough that each has a run from every source.
-constexpr std::size_t kRangeCount = 64;
-constexpr std::size_t kSamplesPerRange = 32;
-constexpr std::size_t kMaxScanPrefetchCount = 512;
-
-/// The buffered events of one source that no unread event can precede.
-struct ReadyEvents {
-  std::uint32_t source_index;
-  std::span<const StampedEvent> events;
-  /// Range r has the events from index [r] up to index [r + 1].
-  std::array<std::uint32_t, kRangeCount + 1> boundaries{};
-
-  [[nodiscard]] std::span<const StampedEvent> get_range(std::size_t range) const {
-    return events.first(boundaries[range + 1]).subspan(boundaries[range]);
-  }
-
-  /// Returns the position of an event in the total order.
-  [[nodiscard]] auto get_sort_key(std::size_t index) const {
-    return std::tuple{events[index].stamp.time_ns, source_index, index};
-  }
-};
-
-/// Omits the sources that have none.
-std::vector<ReadyEvents> find_ready_events(std::span<const MergeSource> sources) {
-  std::pair horizon{std::numeric_limits<std::int64_t>::max(), sources.size()};
-  for (std::size_t index = 0; index < sources.size(); ++index) {
-    if (sources[index].has_unread_input()) {
-      horizon = std::min(horizon, {sources[index].get_settled_time_ns(), index});
-    }
-  }
-  std::vector<ReadyEvents> ready;
-  ready.reserve(sources.size());
-  const auto is_ready = [&](const StampedEvent& event, std::size_t source_index) {
-    return std::pair{event.get_time_ns(), source_index} <= horizon;
-  };
-  for (std::uint32_t index = 0; index < sources.size(); ++index) {
-    if (const auto events = sources[index].get_events();
-        !events.empty() && is_ready(events.front(), index)) {
-      ready.push_back({index, events});
-    }
-  }
-  tbb::parallel_for(std::size_t{0}, ready.size(), [&](std::size_t index) {
-    auto& events = ready[index].events;
-    events = {events.begin(), std::ranges::partition_point(events, [&](const auto& event) {
-                return is_ready(event, ready[index].source_index);
-              })};
-  });
-  return ready;
-}
-
-/// Divides the total order into ranges of about equal size.
-void split_into_ranges(std::span<ReadyEvents> ready) {
-  std::size_t event_count = 0;
-  for (const ReadyEvents& source : ready) {
-    event_count += source.events.size();
-  }
-  const std::size_t stride = event_count / (kRangeCount * kSamplesPerRange) + 1;
-  std::vector<decltype(ready[0].get_sort_key(0))> samples;
-  std::minstd_rand random;
-  std::size_t next_index = 0;
-  for (const ReadyEvents& source : ready) {
-    // A random step keeps equally long sources from all being sampled at the same index.
-    for (; next_index < source.events.size(); next_index += 1 + random() % (2 * stride)) {
-      samples.push_back(source.get_sort_key(next_index));
-    }
-    next_index -= source.events.size();
-  }
-  std::ranges::sort(samples);
-
-  tbb::parallel_for(std::size_t{0}, ready.size(), [&](std::size_t ready_index) {
-    ReadyEvents& source = ready[ready_index];
-    // A scan beats a binary search here: the events are not in cache, and ranges are short.
-    prefetch_range(source.events.first(std::min(source.events.size(), kMaxScanPrefetchCount)));
-    std::uint32_t index = 0;
-    for (std::size_t range = 1; range < kRangeCount; ++range) {
-      const auto start = samples[range * samples.size() / kRangeCount];
-      while (index < source.events.size() && source.get_sort_key(index) < start) {
-        ++index;
-      }
-      source.boundaries[range] = index;
-    }
-    source.boundaries.back() = static_cast<std::uint32_t>(source.events.size());
-  });
-}
-
-std::vector<EventRun> list_runs(std::span<const MergeSource> sources,
-                                std::span<const ReadyEvents> ready, std::size_t range) {
-  std::vector<EventRun> runs;
-  runs.reserve(ready.size());
-  for (const ReadyEvents& source : ready) {
-    if (const auto events = source.get_range(range); !events.empty()) {
-      runs.push_back({events, &sources[source.source_index].get_buffer(), source.source_index});
-    }
-  }
-  return runs;
-}
+// A range should have several events of each source, and fit in a core's cache twice.
+const std::size_t kEventsPerRun = getenv("EPR") ? atoi(getenv("EPR")) : 4;
+const std::size_t kMinRangeSize = getenv("MINR") ? atoi(getenv("MINR")) : 8192;
+constexpr std::size_t kMaxRangeSize = 65'536;
+constexpr std::size_t kSamplesPerRange = 16;
+/// Each task but the first bisects every run, to find its start.
+const std::size_t kMaxTaskCount = getenv("TASKS") ? atoi(getenv("TASKS")) : 16;
 
 }  // namespace
 
-std::vector<OverlapMarker::MarkedBatch> merge_buffered_events(std::span<MergeSource> sources,
-                                                              const OverlapMarker& marker) {
-  auto ready = find_ready_events(sources);
-  if (ready.empty()) {
-    return {};
+MergeRound::MergeRound(std::span<MergeSource> sources) : sources_(sources) {
+  find_ready_events();
+  if (!runs_.empty()) {
+    split_into_ranges();
   }
-  split_into_ranges(ready);
-  std::vector<OverlapMarker::MarkedBatch> batches(kRangeCount);
-  tbb::parallel_for(std::size_t{0}, kRangeCount, [&](std::size_t range) {
-    if (const auto runs = list_runs(sources, ready, range); !runs.empty()) {
-      batches[range] = marker.mark_batch(merge_runs(runs));  // While it is in this core's cache.
+}
+
+void MergeRound::find_ready_events() {
+  // The source index is that of the first source whose events at that time must wait.
+  std::pair horizon{TimeSlice::kMaxNs, StampedEvent::kMaxSourceCount};
+  for (std::uint32_t index = 0; index < sources_.size(); ++index) {
+    if (sources_[index].has_unread_input()) {
+      horizon = std::min(horizon, {sources_[index].get_settled_time_ns(), index + 1});
+    }
+  }
+  for (std::uint32_t index = 0; index < sources_.size(); ++index) {
+    if (const auto events = sources_[index].get_events();
+        !events.empty() && std::pair{events[0].get_time_ns(), index} < horizon) {
+      const std::string& text = sources_[index].get_buffer().text;
+      runs_.push_back({events.data(), events.data() + events.size(),
+                       text.empty() ? nullptr : text.data(), index});
+      min_time_ns_ = std::min(min_time_ns_, events[0].get_time_ns());
+    }
+  }
+  constexpr std::size_t kGrainSize = 512;
+  tbb::parallel_for(tbb::blocked_range<std::size_t>(0, runs_.size(), kGrainSize), [&](auto part) {
+    std::vector<EventRun> rests(&runs_[part.begin()], runs_.data() + part.end());
+    // No event precedes the null address.
+    skip_events_before(rests, {horizon.first, horizon.second, nullptr});
+    for (std::size_t index = 0; index < rests.size(); ++index) {
+      runs_[part.begin() + index].end = rests[index].next;
     }
   });
-  std::erase_if(batches, [](const auto& marked) { return marked.batch.events.empty(); });
-  const StampedEvent& last = batches.back().batch.events.back();
-  auto next_ready = ready.begin();
-  for (std::size_t index = 0; index < sources.size(); ++index) {
-    const bool is_ready = next_ready != ready.end() && next_ready->source_index == index;
-    sources[index].consume_events(is_ready ? next_ready++->events.size() : 0);
-    sources[index].set_merged_time_ns(add_saturating(
-        last.stamp.time_ns, index < last.source_index % StampedEvent::kMaxSourceCount ? 1 : 0));
+}
+
+void MergeRound::split_into_ranges() {
+  const auto get_key = [](const EventRun& run, const StampedEvent* event) {
+    return EventKey{event->get_time_ns(), run.source_index, event};
+  };
+  std::size_t event_count = 0;
+  EventKey last_key = get_key(runs_[0], runs_[0].next);
+  for (const EventRun& run : runs_) {
+    event_count += run.end - run.next;
+    last_key = std::max(last_key, get_key(run, run.end - 1));
+  }
+  mean_range_size_ = std::clamp(kEventsPerRun * runs_.size(), kMinRangeSize, kMaxRangeSize);
+  const std::size_t stride = mean_range_size_ / kSamplesPerRange;
+  mean_range_size_ = std::min(mean_range_size_, event_count);
+  std::vector<EventKey> samples;
+  std::minstd_rand random;
+  std::size_t next_index = 0;
+  for (const EventRun& run : runs_) {
+    const std::size_t count = run.end - run.next;
+    // A random step keeps equally long sources from all being sampled at the same index.
+    for (; next_index < count; next_index += 1 + random() % (2 * stride)) {
+      samples.push_back(get_key(run, run.next + next_index));
+    }
+    next_index -= count;
+  }
+  std::ranges::sort(samples);
+  for (std::size_t index = kSamplesPerRange; index + kSamplesPerRange / 2 < samples.size();
+       index += kSamplesPerRange) {
+    last_keys_.push_back(samples[index]);
+  }
+  last_keys_.push_back(last_key);
+}
+
+std::vector<OverlapMarker::MarkedBatch> MergeRound::merge_next_ranges(const OverlapMarker& marker) {
+  const auto merge_marked_range = [&](std::span<EventRun> runs, std::size_t range) {
+    const std::int64_t first_ns = range == 0 ? min_time_ns_ : std::get<0>(last_keys_[range - 1]);
+    return marker.mark_batch(merge_range(runs, first_ns, last_keys_[range], mean_range_size_));
+  };
+  std::vector<OverlapMarker::MarkedBatch> batches;
+  const std::size_t task_count =
+      std::min({static_cast<std::size_t>(tbb::this_task_arena::max_concurrency()), kMaxTaskCount,
+                last_keys_.size()});
+  if (task_count == 1 || next_range_ > 0) {
+    batches.push_back(merge_marked_range(runs_, next_range_++));
+  } else {
+    batches.resize(last_keys_.size());
+    tbb::parallel_for(std::size_t{0}, task_count, [&](std::size_t task) {
+      std::size_t range = task * batches.size() / task_count;
+      std::vector<EventRun> runs = runs_;
+      if (range > 0) {
+        EventKey first_key = last_keys_[range - 1];
+        ++std::get<const StampedEvent*>(first_key);
+        skip_events_before(runs, first_key);
+      }
+      for (; range < (task + 1) * batches.size() / task_count; ++range) {
+        batches[range] = merge_marked_range(runs, range);
+      }
+    });
+    next_range_ = last_keys_.size();
+  }
+  if (is_finished()) {
+    consume_events();
   }
   return batches;
+}
+
+void MergeRound::consume_events() {
+  const auto [last_ns, last_source_index, last_event] = last_keys_.back();
+  auto next_run = runs_.begin();
+  for (std::size_t index = 0; index < sources_.size(); ++index) {
+    MergeSource& source = sources_[index];
+    const bool is_ready = next_run != runs_.end() && next_run->source_index == index;
+    source.consume_events(is_ready ? next_run++->end - source.get_events().data() : 0);
+    source.set_merged_time_ns(add_saturating(last_ns, index < last_source_index ? 1 : 0));
+  }
 }
 
 }  // namespace curlew

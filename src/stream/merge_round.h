@@ -5,13 +5,38 @@
 
 #include "stream/merge_source.h"
 #include "stream/overlap_marker.h"
+#include "stream/range_sorter.h"
 
 namespace curlew {
 
-/// Consumes every buffered event that no unread event can precede, and returns them in nonempty
-/// batches, ordered by time, then source index, then input order. Requires refill_sources(). An
-/// empty result means that every source has ended.
-[[nodiscard]] std::vector<OverlapMarker::MarkedBatch> merge_buffered_events(
-    std::span<MergeSource> sources, const OverlapMarker& marker);
+/// Merges every buffered event that no unread event can precede, by time, then source index, then
+/// input order. It divides them into ranges that fit in a core's cache.
+class MergeRound {
+ public:
+  MergeRound() = default;
+  /// Requires refill_sources(). If the new round is finished, every source has ended. Nothing else
+  /// may change `sources` until it is.
+  explicit MergeRound(std::span<MergeSource> sources);
+
+  [[nodiscard]] bool is_finished() const { return next_range_ == last_keys_.size(); }
+
+  /// Returns the next ranges, which are not empty: all of them on several threads, and otherwise
+  /// one, which then stays in the cache for its consumer. The last call consumes the sources'
+  /// events. Requires !is_finished().
+  [[nodiscard]] std::vector<OverlapMarker::MarkedBatch> merge_next_ranges(
+      const OverlapMarker& marker);
+
+ private:
+  void find_ready_events();
+  void split_into_ranges();
+  void consume_events();
+
+  std::span<MergeSource> sources_;
+  std::vector<EventRun> runs_;       ///< Omits the sources without a ready event.
+  std::vector<EventKey> last_keys_;  ///< Of each range.
+  std::int64_t min_time_ns_ = TimeSlice::kMaxNs;
+  std::size_t mean_range_size_ = 0;
+  std::size_t next_range_ = 0;
+};
 
 }  // namespace curlew

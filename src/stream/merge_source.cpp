@@ -68,7 +68,7 @@ void MergeSource::compact_buffer(std::size_t additional_byte_count) {
   events.erase(events.begin(), events.begin() + static_cast<std::ptrdiff_t>(consumed_count_));
   consumed_count_ = 0;
   text.erase(0, text_size);
-  for (StampedEvent& event : events) {
+  for (StampedEvent& event : std::span(events).first(text_size > 0 ? events.size() : 0)) {
     event.payload -= text_size;
   }
   const std::size_t byte_count = buffer_.get_byte_count() + additional_byte_count;

@@ -45,13 +45,14 @@ class OverlapMarker {
     Extent all_events;
     Extent certain_events;
     std::uint64_t certain_count = 0;
-    bool has_interface_bits = false;
+    std::size_t certain_prefix_size = 0;  ///< Every later event is uncertain.
   };
 
   struct SourceOrder {
     std::uint32_t clock_index = 0;
     bool has_ordered_ties = true;
     bool has_ordered_overlaps = true;
+    bool has_interfaces = false;
   };
 
   OverlapMarker(std::vector<SourceOrder> sources, std::size_t max_byte_count);
@@ -88,10 +89,8 @@ class OverlapMarker {
     return source_index - file_index + sources_[file_index].clock_index;
   }
   /// Events whose intervals overlap conflict unless their groups are equal.
-  template <typename Ends>
   [[nodiscard]] std::uint32_t get_overlap_group(std::uint32_t source_index) const;
   /// Events with equal times conflict unless their groups are equal.
-  template <typename Ends>
   [[nodiscard]] std::uint32_t get_tie_group(std::uint32_t source_index) const;
   template <typename Ends>
   void add_event(Frontier<Ends>& frontier, const StampedEvent& event) const;
@@ -100,12 +99,15 @@ class OverlapMarker {
   template <typename Ends>
   Frontier<Ends> mark_conflicts(std::span<StampedEvent> events,
                                 const Frontier<Ends>& outside) const;
+  /// Marks `events`, which all conflict with earlier ones, and adds them to `extent`.
+  void mark_covered_events(std::span<StampedEvent> events, Extent& extent) const;
   void summarize_certain_events(MarkedBatch& marked) const;
   /// Marks the events that conflict with `frontier`, whose events are outside the batch.
   template <typename Ends>
   void mark_against(MarkedBatch& marked, const Frontier<Ends>& frontier) const;
 
   std::vector<SourceOrder> sources_;
+  bool has_interfaces_ = false;
   bool checks_ties_ = false;  ///< Some sources share a clock, or one has unordered ties.
   std::deque<HeldBatch> held_batches_;
   BatchQueue queued_batches_;

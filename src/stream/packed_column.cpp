@@ -2,12 +2,12 @@
 
 #include <algorithm>
 
+#include "stamp_format/simd_lanes.h"
+
 namespace curlew {
 namespace {
 
-/// Value i is in lane i mod 4, so every lane shifts by the same amount.
-constexpr std::size_t kLaneCount = 4;
-using Lanes [[gnu::vector_size(32)]] = std::uint64_t;
+// Value i is in lane i mod 4, so every lane shifts by the same amount.
 constexpr unsigned kWordBitCount = 64;
 
 std::size_t count_rows(std::size_t count) { return (count + kLaneCount - 1) / kLaneCount; }
@@ -20,7 +20,7 @@ std::uint64_t make_low_mask(unsigned width) {
   return width == kWordBitCount ? UINT64_MAX : (std::uint64_t{1} << width) - 1;
 }
 
-[[gnu::target_clones("avx2", "default")]] std::uint64_t combine_bits(const ColumnValues& column,
+CURLEW_SIMD_CLONES std::uint64_t combine_bits(const ColumnValues& column,
                                                                      std::size_t count) {
   std::uint64_t bits = 0;
   for (std::size_t index = 0; index < count; ++index) {
@@ -54,7 +54,7 @@ unsigned choose_width(const ColumnValues& column, std::size_t count, unsigned ma
   return best_width;
 }
 
-[[gnu::target_clones("avx2", "default")]] void pack_bits(const ColumnValues& column,
+CURLEW_SIMD_CLONES void pack_bits(const ColumnValues& column,
                                                          std::size_t count, unsigned width,
                                                          std::uint8_t* output) {
   const std::uint64_t mask = make_low_mask(width);
@@ -62,23 +62,23 @@ unsigned choose_width(const ColumnValues& column, std::size_t count, unsigned ma
   unsigned shift = 0;
   for (std::size_t row = 0; row < count_rows(count); ++row) {
     Lanes lanes;
-    std::memcpy(&lanes, &column.values[row * kLaneCount], sizeof lanes);
+    load_lanes(&column.values[row * kLaneCount], lanes);
     lanes &= mask;
     word |= lanes << shift;
     shift += width;
     if (shift >= kWordBitCount) {
-      std::memcpy(output, &word, sizeof word);
+      store_lanes(word, output);
       output += sizeof word;
       shift -= kWordBitCount;
       word = lanes >> (width - shift - 1) >> 1;
     }
   }
   if (shift > 0) {
-    std::memcpy(output, &word, sizeof word);
+    store_lanes(word, output);
   }
 }
 
-[[gnu::target_clones("avx2", "default")]] void unpack_bits(const std::uint8_t* input,
+CURLEW_SIMD_CLONES void unpack_bits(const std::uint8_t* input,
                                                            std::size_t count, unsigned width,
                                                            ColumnValues& column) {
   const std::uint64_t mask = make_low_mask(width);
@@ -87,7 +87,7 @@ unsigned choose_width(const ColumnValues& column, std::size_t count, unsigned ma
   for (std::size_t row = 0; row < count_rows(count); ++row) {
     Lanes lanes = word;
     if (unread_bit_count < width) {
-      std::memcpy(&word, input, sizeof word);
+      load_lanes(input, word);
       input += sizeof word;
       lanes |= word << unread_bit_count;
       word = word >> (width - unread_bit_count - 1) >> 1;
@@ -97,12 +97,12 @@ unsigned choose_width(const ColumnValues& column, std::size_t count, unsigned ma
     }
     unread_bit_count -= width;
     lanes &= mask;
-    std::memcpy(&column.values[row * kLaneCount], &lanes, sizeof lanes);
+    store_lanes(lanes, &column.values[row * kLaneCount]);
   }
 }
 
 /// Stores the indices of the values with bits above `width`, and returns their number.
-[[gnu::target_clones("avx2", "default")]] std::size_t find_exceptions(const ColumnValues& column,
+CURLEW_SIMD_CLONES std::size_t find_exceptions(const ColumnValues& column,
                                                                       std::size_t count,
                                                                       unsigned width,
                                                                       std::uint16_t* indices) {
@@ -110,9 +110,12 @@ unsigned choose_width(const ColumnValues& column, std::size_t count, unsigned ma
   static_assert(ColumnValues::kMaxCount % kGroupSize == 0);
   std::size_t exception_count = 0;
   for (std::size_t first = 0; first < count; first += kGroupSize) {
-    std::array<Lanes, kGroupSize / kLaneCount> rows;
-    std::memcpy(rows.data(), &column.values[first], sizeof rows);
-    const Lanes bits = rows[0] | rows[1] | rows[2] | rows[3];
+    Lanes bits{};
+    for (std::size_t index = 0; index < kGroupSize; index += kLaneCount) {
+      Lanes lanes;
+      load_lanes(&column.values[first + index], lanes);
+      bits |= lanes;
+    }
     if ((bits[0] | bits[1] | bits[2] | bits[3]) >> width != 0) {
       for (std::size_t index = first; index < first + kGroupSize; ++index) {
         indices[exception_count] = static_cast<std::uint16_t>(index);

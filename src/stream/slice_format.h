@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "stamp_format/simd_lanes.h"
 #include "stream/event_batch.h"
 #include "stream/packed_column.h"
 #include "stream/slice_directory.h"
@@ -46,11 +47,11 @@ inline constexpr std::uint64_t kCertainStatus = 1;
 inline constexpr std::uint64_t kFirstUnsynchronizedStatus = 2;
 
 /// The previous event of one file in the segment, from which the next one is predicted.
-struct alignas(32) FileState {
+struct alignas(sizeof(Lanes)) FileState {
+  std::uint64_t event_count = 0;  ///< Only the writer uses it.
   std::uint64_t earliest_distance_ns = 0;
   std::uint64_t latest_distance_ns = 0;
   std::uint64_t next_event_id = 0;
-  std::uint64_t event_count = 0;
 };
 
 /// Maps 0, -1, 1, -2, ... to 0, 1, 2, 3, ...

@@ -6,6 +6,47 @@
 #include "stream/slice_format.h"
 
 namespace curlew {
+namespace {
+
+/// Writes `events` as if all were synchronized. Returns the union of their statuses' bits, or
+/// std::nullopt if a file index is out of range.
+CURLEW_SIMD_CLONES std::optional<std::uint64_t> assemble_chunk(
+    slice_format::ChunkColumns& columns, std::span<slice_format::FileState> files,
+    std::int64_t previous_ns, std::span<StampedEvent> events) {
+  using namespace slice_format;
+  std::uint64_t status_bits = 0;
+  std::uint64_t range_bits = 0;  // The highest is set by an index that is out of range.
+  for (std::size_t index = 0; index < events.size(); ++index) {
+    std::uint64_t& attributes = columns[kFile].values[index];
+    const std::uint64_t status = columns[kStatus].values[index];
+    range_bits |= attributes | (files.size() - 1 - attributes);
+    status_bits |= status;
+    attributes |= StampedEvent::kSynchronizedBit | (~status & kCertainStatus) * StampedEvent::kUncertainBit;
+    for (const Column column : {kEarliest, kLatest, kEventId}) {
+      columns[column].values[index] = decode_zigzag(columns[column].values[index]);
+    }
+  }
+  if (static_cast<std::int64_t>(range_bits) < 0) {
+    return std::nullopt;
+  }
+  Lanes times = Lanes{} + static_cast<std::uint64_t>(previous_ns);
+  visit_rows({columns[kTime].values.data(), columns[kEarliest].values.data(),
+              columns[kLatest].values.data(), columns[kEventId].values.data()},
+             events.size(), [&](const Lanes& row, std::size_t index) __attribute__((always_inline)) {
+               const std::uint64_t attributes = columns[kFile].values[index];
+               FileState* const file = &files[static_cast<std::uint32_t>(attributes)];
+               Lanes values;
+               load_lanes(file, values);
+               values += row;
+               store_lanes(values + Lanes{0, 0, 0, 1}, file);
+               times += __builtin_shufflevector(row, row, 0, 0, 0, 0);
+               store_stamp(times, values, &events[index]);
+               events[index].set_attribute_bits(attributes);
+             });
+  return status_bits;
+}
+
+}  // namespace
 
 struct SliceReader::State {
   /// Reads `size` bytes at `offset` into `bytes`.
@@ -102,37 +143,25 @@ bool SliceReader::State::decode_chunk(std::span<StampedEvent> events,
     return false;
   }
   const std::int64_t last_time_ns = segments[next_segment_index - 1].last_time_ns;
-  const std::span states(files);
   std::uint64_t remaining_ns = get_distance_ns(time_ns, last_time_ns);
-  for (std::size_t index = 0; index < events.size(); ++index) {
-    const std::uint64_t file_index = columns[kFile].values[index];
-    const std::uint64_t status = columns[kStatus].values[index];
-    if (file_index >= states.size() || columns[kTime].values[index] > remaining_ns) [[unlikely]] {
+  for (const std::uint64_t gap_ns : std::span(columns[kTime].values).first(events.size())) {
+    if (__builtin_sub_overflow(remaining_ns, gap_ns, &remaining_ns)) {
       return false;
     }
-    remaining_ns -= columns[kTime].values[index];
-    FileState& file = states[file_index];
-    const std::uint64_t key = last_time_ns - remaining_ns;
-    const std::uint64_t earliest_distance_ns = file.earliest_distance_ns +=
-        decode_zigzag(columns[kEarliest].values[index]);
-    const std::uint64_t latest_distance_ns = file.latest_distance_ns +=
-        decode_zigzag(columns[kLatest].values[index]);
-    const std::uint64_t event_id =
-        file.next_event_id + decode_zigzag(columns[kEventId].values[index]);
-    file.next_event_id = event_id + 1;
-    StampedEvent& event = events[index];
-    event.stamp = {static_cast<std::int64_t>(key),
-                   static_cast<std::int64_t>(key - earliest_distance_ns),
-                   static_cast<std::int64_t>(key + latest_distance_ns)};
-    event.payload = event_id;
-    event.set_synchronized(static_cast<std::uint32_t>(file_index), status != kCertainStatus);
-    if (status >= kFirstUnsynchronizedStatus) [[unlikely]] {
+  }
+  const std::optional<std::uint64_t> status_bits = assemble_chunk(columns, files, time_ns, events);
+  if (!status_bits) {
+    return false;
+  }
+  for (std::size_t index = 0; *status_bits > kCertainStatus && index < events.size(); ++index) {
+    if (const std::uint64_t status = columns[kStatus].values[index];
+        status >= kFirstUnsynchronizedStatus) {
       if (status - kFirstUnsynchronizedStatus >= kEstimateKindNames.size()) {
         return false;
       }
-      has_unsynchronized_events = true;
-      event.is_synchronized = false;
-      event.estimate_kind = static_cast<EstimateKind>(status - kFirstUnsynchronizedStatus);
+      has_unsynchronized_events = events[index].is_uncertain = true;
+      events[index].is_synchronized = false;
+      events[index].estimate_kind = static_cast<EstimateKind>(status - kFirstUnsynchronizedStatus);
     }
   }
   time_ns = static_cast<std::int64_t>(last_time_ns - remaining_ns);

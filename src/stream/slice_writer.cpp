@@ -5,6 +5,91 @@
 #include "common/checksum.h"
 
 namespace curlew {
+namespace {
+
+/// Stores, from `first_index` on, each event's attribute bits in kFile, its time in kStatus, and the
+/// differences from its file's previous event in their own columns.
+CURLEW_SIMD_CLONES void split_into_columns(std::span<const StampedEvent> events,
+                                           slice_format::FileState* files,
+                                           slice_format::ChunkColumns& columns,
+                                           std::size_t first_index) {
+  using namespace slice_format;
+  const auto make_row = [&](std::size_t index, Lanes& row) __attribute__((always_inline)) {
+    const std::uint64_t attributes = events[index].get_attribute_bits();
+    FileState* const file = files + static_cast<std::uint32_t>(attributes);
+    columns[kFile].values[first_index + index] = attributes;
+    Lanes fields;
+    Lanes previous;
+    load_lanes(&events[index], fields);
+    load_lanes(file, previous);
+    const Lanes signs{0, UINT64_MAX, 0, 0};
+    const Lanes times = __builtin_shufflevector(fields, fields, 0, 0, 0, 0);
+    // The time, the two distances and the identifier.
+    const Lanes values = ((fields - __builtin_shufflevector(times, Lanes{}, 4, 1, 2, 7)) ^ signs) - signs;
+    store_lanes(__builtin_shufflevector(previous, values, 0, 5, 6, 7) + Lanes{1, 0, 0, 1}, file);
+    row = values - __builtin_shufflevector(Lanes{}, previous, 0, 5, 6, 7);
+  };
+  std::size_t index = 0;
+  for (; index + kLaneCount <= events.size(); index += kLaneCount) {
+    Lanes first;
+    Lanes second;
+    Lanes third;
+    Lanes fourth;
+    make_row(index, first);
+    make_row(index + 1, second);
+    make_row(index + 2, third);
+    make_row(index + 3, fourth);
+    transpose_lanes(first, second, third, fourth);
+    store_lanes(first, &columns[kStatus].values[first_index + index]);
+    store_lanes(second, &columns[kEarliest].values[first_index + index]);
+    store_lanes(third, &columns[kLatest].values[first_index + index]);
+    store_lanes(fourth, &columns[kEventId].values[first_index + index]);
+  }
+  for (; index < events.size(); ++index) {
+    Lanes row;
+    make_row(index, row);
+    for (std::size_t lane = 0; lane < kLaneCount; ++lane) {
+      columns[kStatus + lane].values[first_index + index] = row[lane];
+    }
+  }
+}
+
+/// Turns the result of split_into_columns() into the stored values, and counts the events.
+CURLEW_SIMD_CLONES void convert_columns(slice_format::ChunkColumns& columns, std::size_t count,
+                                        std::int64_t previous_ns, SliceTotals& totals) {
+  using namespace slice_format;
+  auto& statuses = columns[kStatus].values;
+  columns[kTime].values[0] = statuses[0] - previous_ns;
+  for (std::size_t index = 1; index < count; ++index) {
+    columns[kTime].values[index] = statuses[index] - statuses[index - 1];
+  }
+  std::uint64_t common_bits = UINT64_MAX;
+  std::uint64_t certain_count = 0;
+  for (std::size_t index = 0; index < count; ++index) {
+    const std::uint64_t attributes = columns[kFile].values[index];
+    common_bits &= attributes;
+    certain_count += statuses[index] = ~attributes / StampedEvent::kUncertainBit & kCertainStatus;
+    for (const Column column : {kEarliest, kLatest, kEventId}) {
+      columns[column].values[index] = encode_zigzag(columns[column].values[index]);
+    }
+  }
+  for (std::size_t index = 0; (common_bits & StampedEvent::kSynchronizedBit) == 0 && index < count; ++index) {
+    StampedEvent event{};
+    event.set_attribute_bits(columns[kFile].values[index]);
+    if (!event.is_synchronized) {
+      statuses[index] = kFirstUnsynchronizedStatus + static_cast<std::uint64_t>(event.estimate_kind);
+      ++totals.unsynchronized_count;
+      totals.estimated_count += event.has_own_time() ? 1 : 0;
+    }
+  }
+  for (std::size_t index = 0; index < count; ++index) {
+    columns[kFile].values[index] &= UINT32_MAX;
+  }
+  totals.event_count += count;
+  totals.uncertain_count += count - certain_count;
+}
+
+}  // namespace
 
 SliceWriter::SliceWriter(std::size_t file_count, const ByteWriteFunction& write_bytes)
     : write_bytes_(write_bytes),
@@ -12,48 +97,17 @@ SliceWriter::SliceWriter(std::size_t file_count, const ByteWriteFunction& write_
       columns_(std::make_unique<slice_format::ChunkColumns>()) {}
 
 void SliceWriter::append_to_chunk(std::span<const StampedEvent> events) {
-  using namespace slice_format;
-  ChunkColumns& columns = *columns_;
-  FileState* const files = files_.data();
-  std::int64_t previous_ns = segment_.last_time_ns;
-  std::uint64_t certain_count = 0;
-  for (std::size_t index = chunk_event_count_; const StampedEvent& event : events) {
-    const Stamp stamp = event.stamp;
-    const std::uint64_t event_id = event.payload;
-    FileState& file = files[event.source_index];
-    std::uint64_t earliest_distance_ns = get_distance_ns(stamp.earliest_ns, stamp.time_ns);
-    std::uint64_t latest_distance_ns = get_distance_ns(stamp.time_ns, stamp.latest_ns);
-    std::uint64_t status = event.is_uncertain ? kUncertainStatus : kCertainStatus;
-    certain_count += status;
-    if (!event.is_synchronized) [[unlikely]] {
-      status = kFirstUnsynchronizedStatus + static_cast<std::uint64_t>(event.estimate_kind);
-      ++totals_.unsynchronized_count;
-      totals_.estimated_count += event.has_own_time() ? 1 : 0;
-      if (event.estimate_kind != EstimateKind::kProved) {
-        earliest_distance_ns = latest_distance_ns = 0;
-      }
-    }
-    const FileState previous = std::exchange(
-        file, {earliest_distance_ns, latest_distance_ns, event_id + 1, file.event_count + 1});
-    columns[kFile].values[index] = event.source_index;
-    columns[kTime].values[index] = get_distance_ns(previous_ns, stamp.time_ns);
-    columns[kStatus].values[index] = status;
-    columns[kEarliest].values[index] =
-        encode_zigzag(earliest_distance_ns - previous.earliest_distance_ns);
-    columns[kLatest].values[index] =
-        encode_zigzag(latest_distance_ns - previous.latest_distance_ns);
-    columns[kEventId].values[index] = encode_zigzag(event_id - previous.next_event_id);
-    previous_ns = stamp.time_ns;
-    ++index;
+  if (chunk_event_count_ == 0) {
+    chunk_start_ns_ = segment_.last_time_ns;
   }
-  segment_.last_time_ns = previous_ns;
+  split_into_columns(events, files_.data(), *columns_, chunk_event_count_);
+  segment_.last_time_ns = events.back().get_time_ns();
   segment_.event_count += static_cast<std::uint32_t>(events.size());
   chunk_event_count_ += events.size();
-  totals_.event_count += events.size();
-  totals_.uncertain_count += events.size() - certain_count;
 }
 
 void SliceWriter::finish_chunk() {
+  convert_columns(*columns_, chunk_event_count_, chunk_start_ns_, totals_);
   ByteWriter writer(segment_bytes_);
   for (ColumnValues& column : *columns_) {
     write_packed_column(column, chunk_event_count_, writer);

@@ -35,6 +35,7 @@ class SliceWriter {
   Bytes segment_bytes_;
   std::unique_ptr<slice_format::ChunkColumns> columns_;
   std::size_t chunk_event_count_ = 0;
+  std::int64_t chunk_start_ns_ = 0;  ///< What the time of its first event is relative to.
 };
 
 }  // namespace curlew

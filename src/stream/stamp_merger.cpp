@@ -6,7 +6,6 @@
 #include <map>
 
 #include "common/duration_text.h"
-#include "stream/merge_round.h"
 #include "stream/source_identity.h"
 
 namespace curlew {
@@ -20,6 +19,7 @@ std::vector<OverlapMarker::SourceOrder> identify_clocks(std::span<const MergeSou
     const SourceSummary& source = sources[index].get_summary();
     orders[index].has_ordered_ties = sources[index].get_reader().has_ordered_ties();
     orders[index].has_ordered_overlaps = sources[index].get_reader().has_ordered_overlaps();
+    orders[index].has_interfaces = sources[index].get_reader().has_interfaces();
     orders[index].clock_index = index;
     if (source.page_id != 0) {
       // Clones of a running virtual machine share a boot identifier.
@@ -135,20 +135,28 @@ Result<std::optional<EventBatch>> StampMerger::read_batch() {
     if (batch || !lookahead_ns_) {
       return batch;
     }
-    CURLEW_RETURN_IF_ERROR(merge_next_round());
+    CURLEW_RETURN_IF_ERROR(merge_next_ranges());
   }
 }
 
-Result<> StampMerger::merge_next_round() {
+Result<> StampMerger::start_round() {
   CURLEW_RETURN_IF_ERROR(refill_sources(sources_, buffer_byte_count_));
   std::uint64_t lookahead_ns = lookahead_ns_.value_or(0);
   for (std::uint32_t index = 0; index < sources_.size(); ++index) {
     lookahead_ns = std::max(lookahead_ns, sources_[index].get_lookahead_ns());
     marker_.add_outside_ends(sources_[index].get_outside_ends(), index);
   }
-  auto batches = merge_buffered_events(sources_, marker_);
-  lookahead_ns_ = batches.empty() ? std::nullopt : std::optional{lookahead_ns};
-  CURLEW_RETURN_IF_ERROR(marker_.add_batches(std::move(batches)));
+  round_ = MergeRound(sources_);
+  lookahead_ns_ = round_.is_finished() ? std::nullopt : std::optional{lookahead_ns};
+  return {};
+}
+
+Result<> StampMerger::merge_next_ranges() {
+  if (round_.is_finished()) {
+    CURLEW_RETURN_IF_ERROR(start_round());
+  }
+  CURLEW_RETURN_IF_ERROR(marker_.add_batches(
+      lookahead_ns_ ? round_.merge_next_ranges(marker_) : std::vector<OverlapMarker::MarkedBatch>{}));
   return check_consistency();
 }
 

@@ -11,7 +11,7 @@
 #include "common/units.h"
 #include "stream/block_range.h"
 #include "stream/input_formats.h"
-#include "stream/merge_source.h"
+#include "stream/merge_round.h"
 #include "stream/overlap_marker.h"
 
 namespace curlew {
@@ -55,12 +55,14 @@ class StampMerger {
   StampMerger(std::unique_ptr<SharedState> shared, std::vector<MergeSource> sources,
               const MergeOptions& options);
 
-  Result<> merge_next_round();
+  Result<> start_round();
+  Result<> merge_next_ranges();
   [[nodiscard]] Result<> check_consistency() const;
 
   std::size_t buffer_byte_count_;
   std::unique_ptr<SharedState> shared_;
   std::vector<MergeSource> sources_;
+  MergeRound round_;
   OverlapMarker marker_;
   std::optional<std::uint64_t> lookahead_ns_;  ///< Empty once every source has ended.
 };

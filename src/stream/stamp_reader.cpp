@@ -14,6 +14,29 @@ void StampReader::append_unsynchronized(EventBatch& batch, const Stamp& estimate
   event.estimate_kind = kind;
 }
 
+bool StampReader::append_sorted(EventBatch& batch, std::span<const stamp_format::RecordedEvent> events,
+                                const stamp_format::DecodedSummary& summary) {
+  if (events.empty() || events[0].stamp.time_ns < max_time_ns_) {
+    return false;
+  }
+  const std::size_t previous_count = batch.events.size();
+  batch.events.resize(previous_count + events.size());
+  const std::uint64_t attributes =
+      StampedEvent::kSynchronizedBit | (summary_.is_salvaged ? StampedEvent::kUncertainBit : 0);
+  for (StampedEvent* output = &batch.events[previous_count]; const auto& event : events) {
+    output->stamp = event.stamp;
+    output->payload = event.event_id;
+    output++->set_attribute_bits(attributes);
+  }
+  summary_.event_count += events.size();
+  last_time_ns_ = max_time_ns_ = events.back().stamp.time_ns;
+  summary_.max_earliest_distance_ns =
+      std::max(summary_.max_earliest_distance_ns, summary.max_earliest_distance_ns);
+  summary_.max_latest_distance_ns =
+      std::max(summary_.max_latest_distance_ns, summary.max_latest_distance_ns);
+  return true;
+}
+
 void StampReader::append_decoded(EventBatch& batch, const StampedEvent& event) {
   if (!event.is_synchronized) {
     append_unsynchronized(batch, event.stamp, event.payload, event.estimate_kind);

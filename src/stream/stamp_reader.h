@@ -6,7 +6,7 @@
 #include <string>
 
 #include "common/result.h"
-#include "stamp_format/records.h"
+#include "stamp_format/payload.h"
 #include "stream/event_batch.h"
 #include "stream/event_refiner.h"
 #include "stream/input_file.h"
@@ -111,6 +111,8 @@ class StampReader {
   [[nodiscard]] virtual bool has_ordered_ties() const { return true; }
   /// The same for events of one interface whose intervals overlap.
   [[nodiscard]] virtual bool has_ordered_overlaps() const { return true; }
+  /// Returns whether an event can have StampedEvent::get_interface_bits().
+  [[nodiscard]] virtual bool has_interfaces() const { return false; }
 
   /// Puts the cause of the input's end in the summary. `defect` is empty if the reader found none.
   void record_end(const std::string& defect);
@@ -151,6 +153,11 @@ class StampReader {
   /// `estimate` is as StampedEvent::stamp.
   void append_unsynchronized(EventBatch& batch, const Stamp& estimate, std::uint64_t payload,
                              EstimateKind kind = EstimateKind::kNone);
+
+  /// Appends `events`, for which `summary` is_sorted_and_synchronized, if none of them precedes an
+  /// earlier event. Otherwise returns false.
+  [[nodiscard]] bool append_sorted(EventBatch& batch, std::span<const stamp_format::RecordedEvent> events,
+                                   const stamp_format::DecodedSummary& summary);
 
   /// Appends an event that an earlier merge decoded, with its flag.
   void append_decoded(EventBatch& batch, const StampedEvent& event);
