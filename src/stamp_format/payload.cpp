@@ -8,32 +8,11 @@
 #include <new>
 #include <utility>
 
+#include "stamp_format/columns.h"
 #include "stamp_format/simd_lanes.h"
 
 namespace curlew::stamp_format {
 namespace {
-
-constexpr std::size_t kColumnCount = 5;
-constexpr std::size_t kMaxPlaneCount = sizeof(std::uint64_t);
-
-/// The ends of an interval are rounded separately, so their distances change by -1, 0 or 1. Packing
-/// four such differences in a byte leaves Zstandard a quarter of the symbols and no short matches.
-constexpr std::size_t kPackedBitCount = 2;
-constexpr std::size_t kValuesPerPackedByte = 8 / kPackedBitCount;
-
-/// Precedes a column's planes. Plane i has byte i of each difference less `min_delta`.
-struct [[gnu::packed]] ColumnHeader {
-  std::uint64_t first_value;
-  std::uint64_t min_delta;
-  std::uint8_t bit_count;  ///< kPackedBitCount, or a multiple of 8.
-
-  [[nodiscard]] std::size_t get_plane_count() const { return (bit_count + std::size_t{7}) / 8; }
-  [[nodiscard]] std::size_t get_plane_size(std::size_t delta_count) const {
-    return bit_count == kPackedBitCount
-               ? (delta_count + kValuesPerPackedByte - 1) / kValuesPerPackedByte
-               : delta_count;
-  }
-};
 
 constexpr std::size_t kMaxColumnsSize =
     kColumnCount * (sizeof(ColumnHeader) + kMaxPlaneCount * kMaxBlockEventCount);
@@ -87,72 +66,25 @@ ColumnHeader encode_column(std::span<const RecordedEvent> events, const auto& ge
   return header;
 }
 
-/// Stores the differences from `first_index` on.
-[[gnu::always_inline]] inline void expand_planes(const ColumnHeader& header, Bytes planes,
-                                                 std::size_t plane_size, std::size_t first_index,
-                                                 std::size_t count,
-                                                 std::uint64_t* __restrict deltas) {
-  const std::uint64_t min_delta = header.min_delta;
-  const auto* bytes = reinterpret_cast<const std::uint8_t*>(planes.data());
-  if (header.bit_count == kPackedBitCount) {
-    const auto expand_one = [&](std::size_t index) {
-      return min_delta + (bytes[index / kValuesPerPackedByte] >>
-                              (index % kValuesPerPackedByte * kPackedBitCount) & 3U);
-    };
-    std::size_t index = first_index;
-    const std::size_t end_index = first_index + count;
-    for (; index < end_index && index % kValuesPerPackedByte != 0; ++index) {
-      *deltas++ = expand_one(index);
-    }
-    for (; index < end_index; index += kValuesPerPackedByte, deltas += kLaneCount) {
-      const std::uint64_t byte = bytes[index / kValuesPerPackedByte];
-      store_lanes(((Lanes{} + byte) >> Lanes{0, 2, 4, 6} & 3) + min_delta, deltas);
-    }
-    return;
-  }
-  std::fill_n(deltas, count, min_delta);
-  for (std::size_t plane = 0; plane < header.get_plane_count(); ++plane, bytes += plane_size) {
-    std::size_t index = 0;
-    for (; index + kLaneCount <= count; index += kLaneCount) {
-      std::uint32_t word = 0;
-      std::memcpy(&word, bytes + first_index + index, sizeof word);
-      Lanes sums;
-      load_lanes(deltas + index, sums);
-      store_lanes(sums + (((Lanes{} + word) >> Lanes{0, 8, 16, 24} & 0xff) << (8 * plane)),
-                  deltas + index);
-    }
-    for (; index < count; ++index) {
-      deltas[index] += std::uint64_t{bytes[first_index + index]} << (8 * plane);
-    }
-  }
-}
-
-/// Consumes one column of `bytes`, and stores for `count` values from `first_index` on how much
-/// each exceeds its predecessor, which is 0 for the block's first. It may overwrite kLaneCount more.
-/// Returns false if the column is malformed.
-CURLEW_SIMD_CLONES bool decode_column(Bytes& bytes, std::size_t event_count,
-                                      std::size_t first_index, std::size_t count,
-                                      std::uint64_t* deltas) {
-  ColumnHeader header{};
-  if (bytes.size() < sizeof header) {
-    return false;
-  }
-  std::memcpy(&header, bytes.data(), sizeof header);
-  const std::size_t plane_size = header.get_plane_size(event_count - 1);
-  const std::size_t size = sizeof header + header.get_plane_count() * plane_size;
-  if (bytes.size() < size ||
-      (header.bit_count != kPackedBitCount &&
-       (header.bit_count % 8 != 0 || header.get_plane_count() > kMaxPlaneCount))) {
-    return false;
-  }
+/// Stores, for `count` values of `column` from `first_index` on, how much each exceeds its
+/// predecessor, which is 0 for the block's first.
+CURLEW_SIMD_CLONES void decode_deltas(const Column& column, std::size_t first_index,
+                                      std::size_t count, std::uint64_t* deltas) {
   if (first_index == 0) {
-    *deltas++ = header.first_value;
+    *deltas++ = column.header.first_value;
     --count;
     ++first_index;
   }
-  expand_planes(header, bytes.subspan(sizeof header), plane_size, first_index - 1, count, deltas);
-  bytes = bytes.subspan(size);
-  return true;
+  const std::uint64_t min_delta = column.header.min_delta;
+  if (column.header.bit_count == 0) {
+    std::fill_n(deltas, count, min_delta);
+    return;
+  }
+  PlaneBuffer buffer;
+  interleave_planes(column.list_planes(first_index - 1, count, buffer), count, deltas);
+  for (std::size_t index = 0; index < count; ++index) {
+    deltas[index] += min_delta;
+  }
 }
 
 using ColumnDeltas = std::array<std::uint64_t*, kColumnCount>;
@@ -276,7 +208,7 @@ Bytes PayloadEncoder::encode_events(std::span<const RecordedEvent> events) {
 PayloadDecoder::PayloadDecoder()
     : context_(ZSTD_createDCtx(), ZSTD_freeDCtx),
       columns_(kMaxColumnsSize),
-      values_(kColumnCount * (kMaxBlockEventCount + kLaneCount)) {
+      values_(kColumnCount * kMaxBlockEventCount) {
   if (!context_) {
     throw std::bad_alloc();
   }
@@ -312,14 +244,15 @@ DecodeStatus PayloadDecoder::decode_next(OpenBlock& block, std::span<RecordedEve
   if (count == 0) {
     return DecodeStatus::kOk;
   }
-  Bytes columns = block.columns_;
   const BlockHeader& header = block.header_;
+  const std::optional<Columns> columns = parse_columns(block.columns_, header.event_count);
+  if (!columns) {
+    return DecodeStatus::kInvalidContent;
+  }
   ColumnDeltas deltas{};
   for (std::size_t column = 0; column < kColumnCount; ++column) {
-    deltas[column] = &values_[column * (count + kLaneCount)];
-    if (!decode_column(columns, header.event_count, block.read_count_, count, deltas[column])) {
-      return DecodeStatus::kInvalidContent;
-    }
+    deltas[column] = &values_[column * count];
+    decode_deltas((*columns)[column], block.read_count_, count, deltas[column]);
   }
   block.read_count_ += count;
   DecodedSummary& summary = block.summary_ = assemble_events(deltas, block.last_values_, events);
@@ -334,7 +267,7 @@ DecodeStatus PayloadDecoder::decode_next(OpenBlock& block, std::span<RecordedEve
                            {block.min_time_ns_, block.max_time_ns_})) {
     return DecodeStatus::kInvalidContent;
   }
-  return columns.empty() && block.min_time_ns_ >= header.min_time_ns &&
+  return block.min_time_ns_ >= header.min_time_ns &&
                  block.max_time_ns_ <= header.totals.max_time_ns &&
                  (block.get_unread_count() > 0 || block.min_time_ns_ == header.min_time_ns)
              ? DecodeStatus::kOk

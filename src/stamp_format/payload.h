@@ -2,10 +2,12 @@
 
 #include <array>
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
 #include "stamp_format/headers.h"
+#include "stamp_format/packed_events.h"
 
 struct ZSTD_CCtx_s;
 struct ZSTD_DCtx_s;
@@ -65,6 +67,11 @@ class PayloadDecoder {
   /// limits that `header` states. Either function can find invalid contents.
   [[nodiscard]] DecodeStatus open_block(const BlockHeader& header, Bytes bytes, OpenBlock& block);
   [[nodiscard]] DecodeStatus decode_next(OpenBlock& block, std::span<RecordedEvent> events);
+
+  /// Decodes the whole of an unread `block` into `events`. Returns std::nullopt, and leaves `block`
+  /// to decode_next(), if it has no packed form, is invalid, or starts before `min_time_ns`.
+  [[nodiscard]] std::optional<DecodedSummary> decode_packed(OpenBlock& block, std::int64_t min_time_ns,
+                                                            PackedEvents& events);
 
  private:
   std::unique_ptr<ZSTD_DCtx_s, std::size_t (*)(ZSTD_DCtx_s*)> context_;

@@ -114,6 +114,11 @@ Result<std::span<const stamp_format::RecordedEvent>> BlockCursor::decode_events(
   return events;
 }
 
+std::optional<stamp_format::DecodedSummary> BlockCursor::decode_packed_events(
+    std::int64_t min_time_ns, stamp_format::PackedEvents& events) {
+  return get_thread_decoder().decode_packed(open_block_, min_time_ns, events);
+}
+
 void BlockCursor::advance_past(const LocatedBlock& block) {
   offset_ = block.get_end_offset();
   previous_ = block.header;

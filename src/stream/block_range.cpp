@@ -59,6 +59,13 @@ class BlockRangeReader final : public BlockStampReader {
   }
 
  private:
+  std::optional<stamp_format::DecodedSummary> decode_packed_events(stamp_format::PackedEvents& events) override {
+    if ((earlier_events_ && !earlier_events_->is_empty()) || get_declared_bound_ns() > kMaxBoundNs) {
+      return std::nullopt;
+    }
+    return BlockStampReader::decode_packed_events(events);
+  }
+
   /// The other files' ranges can omit what such an event overlaps.
   void mark_far_reaching_events(std::span<StampedEvent> events) const {
     const TimeSlice& slice = get_options().slice;

@@ -161,7 +161,21 @@ Result<> BlockStampReader::seek_slice(std::uint64_t max_bound_ns) {
   return {};
 }
 
+std::optional<stamp_format::DecodedSummary> BlockStampReader::decode_packed_events(
+    stamp_format::PackedEvents& events) {
+  while (!cursor_.has_unread_events() && !unreported_end_) {
+    if (Result<bool> has_more = open_next_block(); has_more != true) {
+      unreported_end_ = std::move(has_more);
+    }
+  }
+  return cursor_.decode_packed_events(get_max_time_ns(), events);
+}
+
 Result<bool> BlockStampReader::read_events(EventBatch& batch, std::size_t byte_count) {
+  if (unreported_end_) {
+    return *unreported_end_;
+  }
+  const std::size_t previous_count = batch.events.size();
   while (batch.get_byte_count() < byte_count) {
     Result<bool> has_more =
         cursor_.has_unread_events()
@@ -169,6 +183,9 @@ Result<bool> BlockStampReader::read_events(EventBatch& batch, std::size_t byte_c
                             (byte_count - batch.get_byte_count() - 1) / sizeof(StampedEvent) + 1)
             : open_next_block();
     if (has_more == true) {
+      if (!cursor_.has_unread_events() && batch.events.size() > previous_count && totals_.max_disorder_ns == 0) {
+        break;  // The next block may have a packed form.
+      }
       continue;
     }
     if (has_more || !get_options().salvages || !cursor_.skip_damage()) {

@@ -29,10 +29,16 @@ class MergeRound {
  private:
   void find_ready_events();
   void split_into_ranges();
+  [[nodiscard]] OverlapMarker::MarkedBatch merge_range(RangeSorter& sorter, std::size_t range,
+                                                       const OverlapMarker& marker) const;
+  [[nodiscard]] std::vector<OverlapMarker::MarkedBatch> merge_in_parallel(
+      std::size_t task_count, const OverlapMarker& marker) const;
   void consume_events();
 
   std::span<MergeSource> sources_;
-  std::vector<EventRun> runs_;       ///< Omits the sources without a ready event.
+  std::vector<SourceInterval> ready_;  ///< Omits the sources without a ready event.
+  std::vector<std::int64_t> last_times_ns_;  ///< Of each element of `ready_`.
+  std::optional<RangeSorter> sorter_;  ///< For a round on one thread.
   std::vector<EventKey> last_keys_;  ///< Of each range.
   std::int64_t min_time_ns_ = TimeSlice::kMaxNs;
   std::size_t mean_range_size_ = 0;

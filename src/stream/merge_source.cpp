@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <mutex>
 
+#include "common/prefetch.h"
 #include "stream/input_sorter.h"
 
 namespace curlew {
@@ -116,13 +117,16 @@ Result<> MergeSource::read_events(EventBatch& batch, std::size_t byte_count) {
   if (options_.slice.first_ns != TimeSlice::kMinNs) {
     find_slice_predecessor(std::span(batch.events).subspan(previous_count));
   }
-  if (summary.reordered_count > previous_reordered_count) {
+  if (summary.reordered_count > previous_reordered_count && batch.events.size() > previous_count) {
     for (StampedEvent& event : std::span(batch.events).subspan(previous_count)) {
       const bool is_late = event.stamp.time_ns < merged_time_ns_;
       summary.requires_max_disorder |= is_late;
       // The sort cannot see the events that were removed for following the slice.
       event.is_uncertain |= is_late || outside_ends_.earliest_after.reaches_time(
                                            event.stamp.latest_ns, EarliestEnds::kNoGroup);
+    }
+    if (&batch == &buffer_) {
+      unpack_overtaken_events(std::ranges::min(std::span(batch.events).subspan(previous_count), {}, &StampedEvent::get_time_ns).get_time_ns());
     }
     sort_input_events(batch);
   }
@@ -152,6 +156,9 @@ Result<> MergeSource::read_through_spilled_runs(std::size_t byte_count) {
     CURLEW_RETURN_IF_ERROR(read_events(run, options_.buffer_byte_count / kRunsPerBuffer + 1));
     CURLEW_RETURN_IF_ERROR(spilled_runs_.add_run(run.events, run));
     // More disorder than expected can put events before settled ones.
+    if (!run.events.empty()) {
+      unpack_overtaken_events(run.events[0].get_time_ns());
+    }
     const std::int64_t settled_time_ns =
         buffer_.events.empty() ? settled_time_ns_ : buffer_.events.back().get_time_ns();
     if (spilled_runs_.has_event_until(settled_time_ns)) {
@@ -164,7 +171,7 @@ Result<> MergeSource::read_through_spilled_runs(std::size_t byte_count) {
 
 Result<> MergeSource::spill_unsettled_events() {
   auto& events = buffer_.events;
-  const auto unsettled = std::span(events).subspan(consumed_count_ + settled_count_);
+  const auto unsettled = std::span(events).subspan(consumed_count_ + buffered_settled_count_);
   if (unsettled.empty() || unsettled.front().get_time_ns() <= get_complete_time_ns()) {
     return {};  // Only the reserve for undeclared disorder waits, which is part of the share.
   }
@@ -221,7 +228,7 @@ bool MergeSource::remove_events_outside_slice() {
   return events.size() < previous_count;
 }
 
-void MergeSource::settle_events() {
+std::size_t MergeSource::count_settled_events() const {
   auto events = std::span(buffer_.events).subspan(consumed_count_);
   if (has_unread_input_ && spilled_runs_.is_empty()) {
     if (!reader_->get_declared_disorder_ns()) {
@@ -230,48 +237,160 @@ void MergeSource::settle_events() {
     }
     if (const std::int64_t limit_ns = get_complete_time_ns();
         !events.empty() && events.back().get_time_ns() > limit_ns) {
-      events = {events.begin(),
-                std::ranges::upper_bound(events, limit_ns, {}, &StampedEvent::get_time_ns)};
+      return std::ranges::upper_bound(events, limit_ns, {}, &StampedEvent::get_time_ns) - events.begin();
     }
   }
-  settled_count_ = events.size();
-  if (!events.empty()) {
-    settled_time_ns_ = events.back().stamp.time_ns;
-    mean_event_size_ = buffer_.get_byte_count() / buffer_.events.size();
+  return events.size();
+}
+
+void MergeSource::unpack_overtaken_events(std::int64_t min_time_ns) {
+  if (const std::size_t count = packed_.get_count();
+      count > 0 && min_time_ns < packed_.get_time_ns(count - 1)) {
+    const std::vector<StampedEvent> events = packed_.take_events();
+    buffer_.events.insert(buffer_.events.begin(), events.begin(), events.end());
   }
 }
 
-Result<> MergeSource::extend_buffer(std::size_t byte_count) {
-  for (bool needs_more = true; needs_more && has_unread_input_;) {
-    compact_buffer(byte_count);
-    if (spilled_runs_.is_empty()) {
-      CURLEW_RETURN_IF_ERROR(read_events(buffer_, byte_count));
-    } else {
-      CURLEW_RETURN_IF_ERROR(read_through_spilled_runs(byte_count));
-    }
-    has_unread_input_ = !has_reader_ended_ || !spilled_runs_.is_empty();
-    const bool is_past_slice = remove_events_outside_slice();
-    settle_events();
-    CURLEW_RETURN_IF_ERROR(spill_unsettled_events());
-    needs_more = is_past_slice || settled_count_ == 0;
-    // Geometric growth keeps the cost of sorting a growing buffer proportional to its final size.
-    byte_count =
-        std::max({byte_count, buffer_.get_byte_count() / 4, is_past_slice ? kMinSkipByteCount : 0});
+bool MergeSource::read_packed_events() {
+  if (consumed_count_ < buffer_.events.size() || !spilled_runs_.is_empty() || has_reader_ended_) {
+    return false;
   }
-  lookahead_ns_ =
-      std::max(get_summary().max_earliest_distance_ns, reader_->get_declared_bound_ns());
-  if (!has_unread_input_) {
-    compact_buffer(0);
+  std::optional<stamp_format::PackedEvents> events = reader_->read_packed_events();
+  if (!events) {
+    return false;
+  }
+  std::size_t begin_index = 0;
+  std::size_t end_index = events->get_count();
+  std::int64_t earliest_ns = TimeSlice::kMaxNs;
+  for (; end_index > 0 && events->get_time_ns(end_index - 1) > options_.slice.last_ns; --end_index) {
+    earliest_ns = std::min(earliest_ns, events->get_stamp(end_index - 1).earliest_ns);
+  }
+  std::int64_t latest_ns = TimeSlice::kMinNs;
+  for (; begin_index < end_index && events->get_time_ns(begin_index) < options_.slice.first_ns; ++begin_index) {
+    latest_ns = std::max(latest_ns, events->get_stamp(begin_index).latest_ns);
+  }
+  SourceSummary& summary = reader_->get_summary();
+  summary.event_count -= events->get_count() - (end_index - begin_index);
+  if (end_index < events->get_count()) {
+    outside_ends_.earliest_after.add_end(earliest_ns, 0);
+  }
+  if (begin_index > 0) {
+    outside_ends_.latest_before.add_end(latest_ns, 0);
+    summary.slice_predecessor = SlicePredecessor::kTimed;
+  }
+  packed_.push_packed(std::move(*events), begin_index, end_index);
+  return true;
+}
+
+Result<bool> MergeSource::read_buffered_events(std::size_t byte_count) {
+  // Events that will be packed are read in pieces that stay in the cache, and repay its misses.
+  constexpr std::size_t kMinPackedByteCount = 1024 * sizeof(StampedEvent);
+  constexpr std::size_t kMaxPackedByteCount = 4096 * sizeof(StampedEvent);
+  if (was_packed_) {
+    byte_count = std::clamp(byte_count, std::min(kMinPackedByteCount, 4 * max_reorder_byte_count_ + 1),
+                            std::max(kMaxPackedByteCount, buffer_.get_byte_count() / 4));
+  }
+  compact_buffer(byte_count);
+  if (spilled_runs_.is_empty()) {
+    CURLEW_RETURN_IF_ERROR(read_events(buffer_, byte_count));
+  } else {
+    CURLEW_RETURN_IF_ERROR(read_through_spilled_runs(byte_count));
+  }
+  has_unread_input_ = !has_reader_ended_ || !spilled_runs_.is_empty();
+  const bool is_past_slice = remove_events_outside_slice();
+  buffered_settled_count_ = count_settled_events();
+  if (buffered_settled_count_ > 0) {
+    mean_event_size_ = buffer_.get_byte_count() / buffer_.events.size();
+    if (reader_->get_declared_disorder_ns()) {
+      const std::size_t count = packed_.push_events(
+          std::span(buffer_.events).subspan(consumed_count_, buffered_settled_count_));
+      consumed_count_ += count;
+      buffered_settled_count_ -= count;
+      was_packed_ = buffered_settled_count_ == 0;
+    }
+  }
+  CURLEW_RETURN_IF_ERROR(spill_unsettled_events());
+  if (was_packed_ || !has_unread_input_) {
+    compact_buffer(0);  // The next source reuses the memory while it is in the cache.
+  }
+  return is_past_slice;
+}
+
+Result<> MergeSource::extend_buffer(std::size_t byte_count) {
+  const std::size_t expected_count = settled_count_ + byte_count / sizeof(StampedEvent) + 1;
+  for (bool needs_more = packed_.get_count() < expected_count; needs_more && has_unread_input_;) {
+    bool is_past_slice = false;
+    if (!read_packed_events()) {
+      CURLEW_ASSIGN_OR_RETURN(is_past_slice, read_buffered_events(byte_count));
+      // Geometric growth keeps the cost of sorting a growing buffer proportional to its final size.
+      byte_count = std::max({byte_count, buffer_.get_byte_count() / 4, is_past_slice ? kMinSkipByteCount : 0});
+    }
+    needs_more = is_past_slice || (buffered_settled_count_ == 0 && packed_.get_count() < expected_count);
+    lookahead_ns_ =
+        std::max(get_summary().max_earliest_distance_ns, reader_->get_declared_bound_ns());
+  }
+  settled_count_ = buffered_settled_count_ > 0 ? packed_.get_count() + buffered_settled_count_
+                                               : std::min(packed_.get_count(), expected_count);
+  if (settled_count_ > 0) {
+    settled_time_ns_ = get_time_ns(settled_count_ - 1);
+    first_time_ns_ = get_time_ns(0);
   }
   return {};
 }
 
 void MergeSource::consume_events(std::size_t event_count) {
-  consumed_count_ += event_count;
-  settled_count_ -= event_count;
   last_consumed_count_ = event_count;
-  if (!has_unread_input_ && consumed_count_ > settled_count_) {
+  if (event_count == 0) {
+    return;
+  }
+  const std::size_t packed_count = std::min(event_count, packed_.get_count());
+  packed_.pop_events(packed_count);
+  consumed_count_ += event_count - packed_count;
+  buffered_settled_count_ -= event_count - packed_count;
+  settled_count_ -= event_count;
+  if (settled_count_ > 0) {
+    first_time_ns_ = get_time_ns(0);
+  }
+  if (!has_unread_input_ && consumed_count_ > buffered_settled_count_) {
     compact_buffer(0);
+  }
+}
+
+std::int64_t MergeSource::get_time_ns(std::size_t index) const {
+  return index < packed_.get_count()
+             ? packed_.get_time_ns(index)
+             : buffer_.events[consumed_count_ + index - packed_.get_count()].get_time_ns();
+}
+
+EventRun MergeSource::get_run(std::size_t begin_index, std::size_t end_index) const {
+  if (begin_index < packed_.get_count()) {
+    return packed_.get_run(begin_index, end_index);
+  }
+  const auto bytes = as_bytes(std::span(buffer_.events).subspan(
+      consumed_count_ + begin_index - packed_.get_count(), end_index - begin_index));
+  return {.next = bytes.data(),
+          .end = bytes.data() + bytes.size(),
+          .layout = buffer_.text.empty() ? EventRun::Layout::kUnpacked : EventRun::Layout::kUnpackedWithText};
+}
+
+std::size_t MergeSource::find_event_after(std::int64_t time_ns, std::size_t begin_index,
+                                          std::size_t end_index) const {
+  while (begin_index < end_index) {
+    const EventRun run = get_run(begin_index, end_index);
+    const std::size_t count = run.count_events_until(time_ns);
+    begin_index += count;
+    if (count < run.get_count()) {
+      break;
+    }
+  }
+  return begin_index;
+}
+
+void MergeSource::prefetch_events(std::size_t end_index) const {
+  for (std::size_t index = 0; index < end_index;) {
+    const EventRun run = get_run(index, end_index);
+    prefetch_range(std::span(run.next, run.end));
+    index += run.get_count();
   }
 }
 

@@ -4,12 +4,14 @@
 #include <span>
 
 #include "stream/extreme_ends.h"
+#include "stream/packed_queue.h"
 #include "stream/spilled_runs.h"
 #include "stream/stamp_reader.h"
 
 namespace curlew {
 
 /// One input, with the events of the slice that are decoded and sorted but not yet merged.
+/// They are those of `packed_`, and then those of `buffer_`.
 class MergeSource {
  public:
   /// Past `max_reorder_byte_count`, events that wait for late ones move to `scratch_file`. It and
@@ -27,14 +29,23 @@ class MergeSource {
   /// Removes the first `event_count` settled events.
   void consume_events(std::size_t event_count);
 
-  /// Returns the settled events: those that no unread event is expected to precede.
-  [[nodiscard]] std::span<const StampedEvent> get_events() const {
-    return std::span(buffer_.events).subspan(consumed_count_, settled_count_);
-  }
+  /// Counts the settled events: those that no unread event is expected to precede. The next six
+  /// functions access them by index.
+  [[nodiscard]] std::size_t get_settled_count() const { return settled_count_; }
+  [[nodiscard]] std::int64_t get_time_ns(std::size_t index) const;
+  /// As get_time_ns(0), without a cache miss on the events.
+  [[nodiscard]] std::int64_t get_first_time_ns() const { return first_time_ns_; }
+  /// Returns the longest run that starts at `begin_index`, and ends by `end_index`.
+  [[nodiscard]] EventRun get_run(std::size_t begin_index, std::size_t end_index) const;
+  /// Returns the first index in [begin_index, end_index) with a time above `time_ns`, or `end_index`.
+  [[nodiscard]] std::size_t find_event_after(std::int64_t time_ns, std::size_t begin_index,
+                                             std::size_t end_index) const;
+  void prefetch_events(std::size_t end_index) const;
+  /// Returns what the offsets of events with text refer to.
+  [[nodiscard]] const std::string& get_text() const { return buffer_.text; }
+
   /// Returns the time of the last event that was settled.
   [[nodiscard]] std::int64_t get_settled_time_ns() const { return settled_time_ns_; }
-  /// Returns the batch to which the elements of get_events() belong.
-  [[nodiscard]] const EventBatch& get_buffer() const { return buffer_; }
   /// Returns the approximate size of the settled events.
   [[nodiscard]] std::size_t get_settled_byte_count() const {
     return settled_count_ * mean_event_size_;
@@ -48,7 +59,7 @@ class MergeSource {
   /// Returns the widest bound that the input declares or has shown, without a cache miss on the
   /// reader.
   [[nodiscard]] std::uint64_t get_lookahead_ns() const { return lookahead_ns_; }
-  [[nodiscard]] bool has_unread_input() const { return has_unread_input_; }
+  [[nodiscard]] bool has_unread_input() const { return has_unread_input_ || settled_count_ < packed_.get_count(); }
   [[nodiscard]] const OutsideEnds& get_outside_ends() const { return outside_ends_; }
   [[nodiscard]] const SourceSummary& get_summary() const { return reader_->get_summary(); }
   [[nodiscard]] const StampReader& get_reader() const { return *reader_; }
@@ -70,24 +81,38 @@ class MergeSource {
   [[nodiscard]] std::int64_t get_complete_time_ns() const;
   /// Returns whether an event followed the slice.
   bool remove_events_outside_slice();
-  void settle_events();
+  /// Returns the number of settled events in `buffer_`.
+  [[nodiscard]] std::size_t count_settled_events() const;
+  /// Appends the reader's next block to `packed_`, less its events outside the slice. Returns false
+  /// if that block needs read_events().
+  [[nodiscard]] bool read_packed_events();
+  /// Reads about `byte_count` bytes into `buffer_`, and packs what it can. Returns whether an event
+  /// followed the slice.
+  [[nodiscard]] Result<bool> read_buffered_events(std::size_t byte_count);
+  /// Moves the events of `packed_` back, if one of `buffer_` precedes them.
+  void unpack_overtaken_events(std::int64_t min_time_ns);
   void compact_buffer(std::size_t additional_byte_count);
 
   std::unique_ptr<StampReader> reader_;
+  PackedQueue packed_;  ///< No unread event is expected to precede these.
   EventBatch buffer_;
   SpilledRuns spilled_runs_;  ///< Unless it is empty, it has every unsettled event.
   std::size_t max_reorder_byte_count_;
-  std::size_t consumed_count_ = 0;
+  std::size_t consumed_count_ = 0;  ///< Of `buffer_`, like the next one.
+  std::size_t buffered_settled_count_ = 0;
+  /// Can omit the end of `packed_`, because whole blocks would make a round too large.
   std::size_t settled_count_ = 0;
   std::size_t last_consumed_count_ = 1;
   std::size_t mean_event_size_ = sizeof(StampedEvent);
   std::int64_t settled_time_ns_ = TimeSlice::kMinNs;
+  std::int64_t first_time_ns_ = TimeSlice::kMinNs;
   std::int64_t merged_time_ns_ = TimeSlice::kMinNs;
   /// The sort key of the last event before the slice that has no time of its own.
   std::int64_t untimed_key_ns_ = TimeSlice::kMinNs;
   std::uint64_t lookahead_ns_ = 0;
   bool has_unread_input_ = true;  ///< In the reader or in `spilled_runs_`.
   bool has_reader_ended_ = false;
+  bool was_packed_ = false;  ///< All settled events of the last read_buffered_events().
   bool has_measured_disorder_ = false;
   OutsideEnds outside_ends_;
   const MergeOptions& options_;

@@ -1,233 +1,202 @@
 #include "stream/range_sorter.h"
 
 #include <algorithm>
-#include <bit>
-#include <numeric>
 #include <ranges>
 #include <utility>
 
 #include "common/prefetch.h"
+#include "stream/time_sort.h"
 
 namespace curlew {
 namespace {
 
-/// The leading bits of an event's time within its range, above the event's index.
-using SortKey = std::uint64_t;
-constexpr unsigned kIndexBitCount = 32;
-constexpr unsigned kMaxDigitBitCount = 12;
-/// Up to this many events are sorted by comparison.
-constexpr std::size_t kMaxComparedCount = 32;
+using stamp_format::PackedEvents;
 
-std::uint32_t get_event_index(SortKey key) { return static_cast<std::uint32_t>(key); }
+/// Limits the room that the buffers need for one run.
+constexpr std::size_t kMaxRunCount = 4096;
 
-/// Maps the times of a range to the prefixes that one or two counting passes sort.
-struct TimeScale {
-  TimeScale(std::int64_t first_ns, std::int64_t last_ns, std::size_t event_count)
-      : min_time_ns(first_ns) {
-    const auto span_bit_count =
-        static_cast<unsigned>(std::bit_width(get_distance_ns(first_ns, last_ns)));
-    const unsigned digit_bit_count =
-        std::clamp(static_cast<unsigned>(std::bit_width(event_count)), 4U, kMaxDigitBitCount);
-    bit_count = std::min(span_bit_count, 2 * digit_bit_count);
-    low_bit_count = bit_count <= digit_bit_count ? 0 : bit_count / 2;
-    shift = span_bit_count - bit_count;
-  }
-
-  [[nodiscard]] SortKey make_key(std::int64_t time_ns, std::size_t index) const {
-    return get_distance_ns(min_time_ns, time_ns) >> shift << kIndexBitCount | index;
-  }
-
-  std::int64_t min_time_ns;
-  unsigned bit_count;      ///< Of a prefix.
-  unsigned low_bit_count;  ///< Of its first digit; 0 if it has only one.
-  unsigned shift;          ///< The bits of a time that the prefix omits.
+/// Where the next gathered event and its key go.
+struct GatherOutput {
+  TimeScale scale;
+  StampedEvent* events;
+  SortKey* keys;
+  std::size_t count;
 };
 
-/// A stable counting sort by `bit_count` bits of the prefix, from `first_bit` on.
-void sort_by_digit(std::span<const SortKey> input, SortKey* output, unsigned first_bit,
-                   unsigned bit_count) {
-  std::array<std::uint32_t, std::size_t{1} << kMaxDigitBitCount> storage;
-  const auto offsets = std::span(storage).first(std::size_t{1} << bit_count);
-  const auto get_digit = [&](SortKey key) {
-    return key >> (kIndexBitCount + first_bit) & (offsets.size() - 1);
-  };
-  std::ranges::fill(offsets, 0);
-  for (const SortKey key : input) {
-    ++offsets[get_digit(key)];
+// These copy the events of `run` with times up to `max_time_ns`.
+
+template <bool kHasIdWords>
+[[gnu::always_inline]] inline void copy_packed_events(EventRun& run,
+                                                      std::int64_t max_time_ns, GatherOutput& output) {
+  static_assert(PackedEvents::kUncertainBit << 1 == StampedEvent::kUncertainBit);
+  const PackedEvents::Base base = run.base;
+  const std::uint64_t attributes = run.source_index | StampedEvent::kSynchronizedBit;
+  std::uint64_t event_id = run.next_id;
+  const auto* words = reinterpret_cast<const std::uint64_t*>(run.next);
+  for (; words != reinterpret_cast<const std::uint64_t*>(run.end); words += kHasIdWords ? 2 : 1) {
+    const std::uint64_t word = words[0];
+    if (base.get_time_ns(word) > max_time_ns) {
+      break;
+    }
+    StampedEvent& event = output.events[output.count];
+    event.stamp = base.get_stamp(word);
+    event.payload = kHasIdWords ? words[1] : std::exchange(event_id, event_id + run.id_step);
+    event.set_attribute_bits(attributes | (word & PackedEvents::kUncertainBit) << 1);
+    output.keys[output.count] = output.scale.make_key(base.get_time_ns(word), output.count);
+    ++output.count;
   }
-  std::exclusive_scan(offsets.begin(), offsets.end(), offsets.begin(), 0U);
-  for (const SortKey key : input) {
-    output[offsets[get_digit(key)]++] = key;
-  }
+  run.next_id = event_id;
+  run.next = reinterpret_cast<const std::byte*>(words);
 }
 
-/// Sorts `keys`, which are in the order of their indices, by their events' times. Returns `keys` or
-/// `scratch`, whichever has the result.
-// NOLINTNEXTLINE(misc-no-recursion): each level consumes at least twelve of the 64 bits of a time.
-std::span<SortKey> sort_keys(std::span<SortKey> keys, std::span<SortKey> scratch,
-                             const TimeScale& scale, const StampedEvent* events) {
-  if (scale.low_bit_count > 0) {
-    sort_by_digit(keys, scratch.data(), 0, scale.low_bit_count);
-    std::swap(keys, scratch);
+/// Returns the attribute bits that all the events have.
+[[gnu::always_inline]] inline std::uint64_t copy_unpacked_events(EventRun& run,
+                                                                 std::int64_t max_time_ns,
+                                                                 GatherOutput& output) {
+  std::uint64_t common_bits = UINT64_MAX;
+  const auto* event = reinterpret_cast<const StampedEvent*>(run.next);
+  for (; event != reinterpret_cast<const StampedEvent*>(run.end) && event->get_time_ns() <= max_time_ns; ++event) {
+    const std::uint64_t attributes = event->get_attribute_bits();
+    common_bits &= attributes;
+    output.keys[output.count] = output.scale.make_key(event->get_time_ns(), output.count);
+    StampedEvent& copy = output.events[output.count++];
+    copy.stamp = event->stamp;
+    copy.payload = event->payload;
+    copy.set_attribute_bits(attributes | run.source_index);
   }
-  if (scale.bit_count > 0) {
-    sort_by_digit(keys, scratch.data(), scale.low_bit_count, scale.bit_count - scale.low_bit_count);
-    std::swap(keys, scratch);
-  }
-  const auto get_time_ns = [events](SortKey key) {
-    return events[get_event_index(key)].get_time_ns();
-  };
-  const auto has_same_prefix = [](SortKey left, SortKey right) {
-    return (left ^ right) >> kIndexBitCount == 0;
-  };
-  for (auto next = keys.begin();
-       scale.shift > 0 &&
-       (next = std::adjacent_find(next, keys.end(), has_same_prefix)) != keys.end();) {
-    const std::span tied(next, std::find_if_not(next, keys.end(), [&](SortKey key) {
-                           return has_same_prefix(key, *next);
-                         }));
-    next += std::ssize(tied);
-    if (tied.size() <= kMaxComparedCount) {
-      std::ranges::sort(tied, {}, [&](SortKey key) { return std::pair{get_time_ns(key), key}; });
-      continue;
-    }
-    const auto [first, last] = std::ranges::minmax(tied, {}, get_time_ns);
-    const TimeScale finer(get_time_ns(first), get_time_ns(last), tied.size());
-    for (SortKey& key : tied) {
-      key = finer.make_key(get_time_ns(key), get_event_index(key));
-    }
-    const auto sorted = sort_keys(tied, scratch.first(tied.size()), finer, events);
-    std::memmove(tied.data(), sorted.data(), sorted.size_bytes());
-  }
-  return keys;
+  run.next = reinterpret_cast<const std::byte*>(event);
+  return common_bits;
 }
 
-/// The events of one range, run after run. Thousands of runs exceed the TLB, so they are read once,
-/// into this buffer, which stays in cache.
-struct GatheredEvents {
+struct GatherBuffers {
   std::vector<StampedEvent> events;
   std::vector<SortKey> keys;
   std::vector<SortKey> scratch;
-  std::vector<std::string_view> texts;
-  std::size_t count = 0;
-  std::size_t text_size = 0;
-  bool are_synchronized = true;
-
-  void grow_buffers() {
-    const std::size_t size = events.size() + events.size() / 2 + 1024;
-    events.resize(size);
-    keys.resize(size);
-    scratch.resize(size);
-  }
-
-  /// Takes the text of the events from `first_index` on, which are of `run`.
-  void append_text(const EventRun& run, std::size_t first_index) {
-    const std::uint64_t first_offset = events[first_index].payload;
-    const StampedEvent& last = events[count - 1];
-    texts.emplace_back(run.text + first_offset, last.payload + last.text_size - first_offset);
-    for (std::size_t index = first_index; index < count; ++index) {
-      events[index].payload += text_size - first_offset;
-    }
-    text_size += texts.back().size();
-  }
-
-  /// Takes events from the front of each run while `is_in_range` holds.
-  void append_runs(std::span<EventRun> runs, const TimeScale scale, std::size_t prefetch_count,
-                   const auto is_in_range) {
-    constexpr std::size_t kPrefetchDistance = 12;
-    std::uint64_t common_bits = UINT64_MAX;
-    for (std::size_t run_index = 0; run_index < runs.size(); ++run_index) {
-      if (run_index + kPrefetchDistance < runs.size()) {
-        prefetch_range(std::span(runs[run_index + kPrefetchDistance].next, prefetch_count));
-      }
-      EventRun& run = runs[run_index];
-      const std::size_t first_index = count;
-      const std::uint64_t source_index = run.source_index;
-      for (;; grow_buffers()) {
-        const StampedEvent* event = run.next;
-        const StampedEvent* const end =
-            event + std::min<std::size_t>(run.end - event, events.size() - count);
-        StampedEvent* const output = events.data();
-        SortKey* const output_keys = keys.data();
-        std::size_t index = count;
-        for (; event != end && is_in_range(event); ++event, ++index) {
-          const std::uint64_t attributes = event->get_attribute_bits();
-          common_bits &= attributes;
-          output_keys[index] = scale.make_key(event->get_time_ns(), index);
-          std::memcpy(static_cast<void*>(&output[index]), event, offsetof(StampedEvent, source_index));
-          output[index].set_attribute_bits(attributes | source_index);
-        }
-        run.next = event;
-        count = index;
-        if (count < events.size()) [[likely]] {
-          break;
-        }
-      }
-      if (run.text != nullptr && count > first_index) {
-        append_text(run, first_index);
-      }
-    }
-    are_synchronized &= (common_bits & StampedEvent::kSynchronizedBit) != 0;
-  }
 };
 
 }  // namespace
 
-void skip_events_before(std::span<EventRun> runs, const EventKey& key) {
-  // The runs of a group are bisected in step, so that their cache misses overlap.
-  constexpr std::size_t kGroupSize = 32;
-  const auto [time_ns, source_index, address] = key;
-  for (; !runs.empty(); runs = runs.subspan(std::min(runs.size(), kGroupSize))) {
-    const auto group = runs.first(std::min(runs.size(), kGroupSize));
-    std::array<std::size_t, kGroupSize> counts{};
-    std::ranges::transform(group, counts.begin(), [](EventRun run) { return run.end - run.next; });
-    for (bool is_searching = true; std::exchange(is_searching, false);) {
-      for (std::size_t index = 0; index < group.size(); ++index) {
-        if (std::size_t& count = counts[index]; count > 0) {
-          EventRun& run = group[index];
-          const StampedEvent* const middle = run.next + count / 2;
-          const bool takes_ties =
-              run.source_index == source_index ? middle < address : run.source_index < source_index;
-          const std::size_t is_before = std::size_t{middle->get_time_ns() < time_ns} |
-                                        (std::size_t{middle->get_time_ns() == time_ns} & takes_ties);
-          run.next += is_before * (count - count / 2);
-          count /= 2;
-          __builtin_prefetch(run.next + count / 2);
-          is_searching = true;
-        }
-      }
+/// The events of one range, source after source. Thousands of sources exceed the TLB, so they are
+/// read once, into buffers that stay in cache.
+struct RangeSorter::GatheredEvents {
+  /// Makes room for `added_count` further events.
+  void reserve_events(std::size_t added_count) {
+    if (const std::size_t size = output.count + added_count; size > buffers.events.size()) {
+      buffers.events.resize(size + size / 4);
+      buffers.keys.resize(buffers.events.size());
+      buffers.scratch.resize(buffers.events.size());
     }
+    output.events = buffers.events.data();
+    output.keys = buffers.keys.data();
+  }
+
+  /// Takes the text of `events`, which is part of `text`.
+  void append_text(const std::string& text, std::span<StampedEvent> events) {
+    const std::uint64_t first_offset = events.front().payload;
+    texts.emplace_back(&text[first_offset], events.back().payload + events.back().text_size - first_offset);
+    for (StampedEvent& event : events) {
+      event.payload += text_size - first_offset;
+    }
+    text_size += texts.back().size();
+  }
+
+  GatherBuffers& buffers;
+  GatherOutput output;
+  std::size_t expected_run_count;  ///< Of the events of one source.
+  std::vector<std::string_view> texts;
+  std::size_t text_size = 0;
+  std::uint64_t common_bits = UINT64_MAX;
+};
+
+RangeSorter::RangeSorter(std::span<const MergeSource> sources, std::vector<SourceInterval> intervals)
+    : sources_(sources), runs_(intervals.size()), rests_(std::move(intervals)) {
+  for (std::size_t index = 0; index < runs_.size(); ++index) {
+    load_run(index);
   }
 }
 
-EventBatch merge_range(std::span<EventRun> runs, std::int64_t min_time_ns, const EventKey& last_key,
-                       std::size_t expected_count) {
-  constexpr std::size_t kMaxPrefetchCount = 12;
-  thread_local GatheredEvents thread_buffers;
-  GatheredEvents& gathered = thread_buffers;
-  gathered.count = gathered.text_size = 0;
-  gathered.texts.clear();
-  gathered.are_synchronized = true;
-  const auto [last_ns, last_source_index, last_event] = last_key;
-  const TimeScale scale(min_time_ns, last_ns, expected_count);
-  const std::size_t prefetch_count =
-      std::min(expected_count * 3 / 2 / runs.size() + 2, kMaxPrefetchCount);
-  const auto last_run =
-      std::ranges::lower_bound(runs, last_source_index, {}, &EventRun::source_index);
-  gathered.append_runs({runs.begin(), last_run}, scale, prefetch_count,
-                       [limit_ns = last_ns](auto event) { return event->get_time_ns() <= limit_ns; });
-  gathered.append_runs({last_run, 1}, scale, 0, [last = last_event](auto event) { return event <= last; });
-  gathered.append_runs({last_run + 1, runs.end()}, scale, prefetch_count,
-                       [limit_ns = last_ns](auto event) { return event->get_time_ns() < limit_ns; });
+void RangeSorter::load_run(std::size_t index) {
+  auto& [source_index, begin_index, end_index] = rests_[index];
+  EventRun& run = runs_[index];
+  run = begin_index < end_index
+            ? sources_[source_index].get_run(begin_index, std::min(end_index, begin_index + kMaxRunCount))
+            : EventRun{};
+  begin_index += run.get_count();
+  run.source_index = source_index;
+  run.is_last = begin_index == end_index;
+}
 
-  const StampedEvent* const events = gathered.events.data();
-  const auto sorted = sort_keys(std::span(gathered.keys).first(gathered.count),
-                                std::span(gathered.scratch).first(gathered.count), scale, events) |
-                      std::views::transform([events](SortKey key) -> const StampedEvent& {
-                        return events[get_event_index(key)];
+void RangeSorter::gather_events(std::size_t first_index, std::size_t end_index,
+                                std::int64_t max_time_ns, GatheredEvents& gathered) {
+  static const std::size_t kPrefetchDistance = getenv("PD") ? atoi(getenv("PD")) : 16;
+  constexpr std::size_t kMaxPrefetchCount = 12;
+  const std::size_t prefetch_count = std::min(gathered.expected_run_count * 3 / 2 + 2, kMaxPrefetchCount);
+  GatherOutput output = gathered.output;  // A copy stays in registers.
+  std::size_t capacity = 0;
+  EventRun* const runs = runs_.data();
+  for (std::size_t index = first_index; index < end_index; ++index) {
+    if (index + kPrefetchDistance < end_index) {
+      const EventRun& later = runs[index + kPrefetchDistance];
+      __builtin_prefetch(later.next);
+      __builtin_prefetch(later.next + 64);
+      if (later.layout != EventRun::Layout::kPacked) {
+        prefetch_range(std::span(later.next + 128, std::max<std::size_t>(prefetch_count * later.get_event_size(), 128) - 128));
+      }
+    }
+    for (EventRun& run = runs[index];; load_run(index)) {
+      if (output.count + kMaxRunCount > capacity) [[unlikely]] {
+        gathered.output = output;
+        gathered.reserve_events(kMaxRunCount);
+        output = gathered.output;
+        capacity = gathered.buffers.events.size();
+      }
+      if (run.layout == EventRun::Layout::kPacked) [[likely]] {
+        copy_packed_events<false>(run, max_time_ns, output);
+      } else if (run.layout == EventRun::Layout::kPackedWithIds) {
+        copy_packed_events<true>(run, max_time_ns, output);
+      } else {
+        const std::size_t previous_count = output.count;
+        gathered.common_bits &= copy_unpacked_events(run, max_time_ns, output);
+        if (run.layout == EventRun::Layout::kUnpackedWithText && output.count > previous_count) {
+          gathered.append_text(sources_[run.source_index].get_text(),
+                               {output.events + previous_count, output.events + output.count});
+        }
+      }
+      if (run.next != run.end || run.is_last) [[likely]] {
+        break;
+      }
+    }
+  }
+  gathered.output = output;
+}
+
+EventBatch RangeSorter::merge_range(std::int64_t min_time_ns, const EventKey& last_key,
+                                    std::size_t expected_count) {
+  thread_local GatherBuffers buffers;
+  const auto [last_ns, last_source_index, last_event_index] = last_key;
+  GatheredEvents gathered{buffers, {TimeScale(min_time_ns, last_ns, expected_count)}, expected_count / runs_.size()};
+  // At `last_ns`, the range has all events of the sources before the last key's, and none after.
+  const std::size_t last_run =
+      std::ranges::lower_bound(rests_, last_source_index, {}, &SourceInterval::source_index) - rests_.begin();
+  gather_events(0, last_run, last_ns, gathered);
+  SourceInterval& rest = rests_[last_run];
+  rest.begin_index -= runs_[last_run].get_count();
+  const std::size_t end_index = std::exchange(rest.end_index, last_event_index + 1);
+  load_run(last_run);
+  gather_events(last_run, last_run + 1, last_ns, gathered);
+  rest.end_index = end_index;
+  load_run(last_run);
+  if (last_ns != TimeSlice::kMinNs) {
+    gather_events(last_run + 1, runs_.size(), last_ns - 1, gathered);
+  }
+
+  const auto [scale, events, keys, count] = gathered.output;
+  const auto sorted = sort_keys({keys, count}, std::span(buffers.scratch).first(count), scale, events) |
+                      std::views::transform([first = events](SortKey key) -> const StampedEvent& {
+                        return first[get_event_index(key)];
                       });
   EventBatch batch{.events = {sorted.begin(), sorted.end()},
-                   .may_have_unsynchronized_events = !gathered.are_synchronized};
+                   .may_have_unsynchronized_events = (gathered.common_bits & StampedEvent::kSynchronizedBit) == 0};
   batch.text.reserve(gathered.text_size);
   for (const std::string_view text : gathered.texts) {
     batch.text += text;

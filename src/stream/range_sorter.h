@@ -4,27 +4,43 @@
 #include <tuple>
 #include <vector>
 
-#include "stream/event_batch.h"
+#include "stream/merge_source.h"
 
 namespace curlew {
 
-/// The events of one source that are still to be merged, in time order.
-struct EventRun {
-  const StampedEvent* next;
-  const StampedEvent* end;
-  const char* text;  ///< What the events' offsets refer to; null if they have no text.
-  std::uint32_t source_index;
+/// An event's position in the total order: its time, its source's index, and its index among the
+/// source's settled events.
+using EventKey = std::tuple<std::int64_t, std::uint32_t, std::size_t>;
+
+/// Some of a source's settled events.
+struct SourceInterval {
+  std::uint32_t source_index = 0;
+  std::size_t begin_index = 0;
+  std::size_t end_index = 0;
 };
 
-/// An event's position in the total order: its time, its run's source index, and its address.
-using EventKey = std::tuple<std::int64_t, std::uint32_t, const StampedEvent*>;
+/// Merges the events of some intervals, one range of keys after the other.
+class RangeSorter {
+ public:
+  /// `intervals` are sorted by source index, and none is empty. Keeps the reference to `sources`.
+  RangeSorter(std::span<const MergeSource> sources, std::vector<SourceInterval> intervals);
 
-/// Advances each of `runs` to its first event that does not precede `key`.
-void skip_events_before(std::span<EventRun> runs, const EventKey& key);
+  /// Returns the remaining events up to and including `last_key`, which is the key of one of them.
+  /// None is before `min_time_ns`. `expected_count` only affects the speed.
+  [[nodiscard]] EventBatch merge_range(std::int64_t min_time_ns, const EventKey& last_key,
+                                       std::size_t expected_count);
 
-/// Removes the events up to and including `last_key` from `runs`, which are sorted by source index,
-/// and returns them in order. None is before `min_time_ns`. `expected_count` only affects the speed.
-[[nodiscard]] EventBatch merge_range(std::span<EventRun> runs, std::int64_t min_time_ns,
-                                     const EventKey& last_key, std::size_t expected_count);
+ private:
+  struct GatheredEvents;
+
+  void load_run(std::size_t index);
+  /// Takes, of the sources in [first_index, end_index), the events with times up to `max_time_ns`.
+  void gather_events(std::size_t first_index, std::size_t end_index, std::int64_t max_time_ns,
+                     GatheredEvents& gathered);
+
+  std::span<const MergeSource> sources_;
+  std::vector<EventRun> runs_;
+  std::vector<SourceInterval> rests_;  ///< What follows each run.
+};
 
 }  // namespace curlew

@@ -28,13 +28,31 @@ bool StampReader::append_sorted(EventBatch& batch, std::span<const stamp_format:
     output->payload = event.event_id;
     output++->set_attribute_bits(attributes);
   }
-  summary_.event_count += events.size();
-  last_time_ns_ = max_time_ns_ = events.back().stamp.time_ns;
+  count_sorted_events(events.size(), events.back().stamp.time_ns, summary);
+  return true;
+}
+
+std::optional<stamp_format::PackedEvents> StampReader::read_packed_events() {
+  if (refiner_ || options_.salvages || summary_.reordered_count > 0 || get_declared_disorder_ns() != 0) {
+    return std::nullopt;
+  }
+  stamp_format::PackedEvents events;
+  const auto summary = decode_packed_events(events);
+  if (!summary) {
+    return std::nullopt;
+  }
+  count_sorted_events(events.get_count(), events.get_time_ns(events.get_count() - 1), *summary);
+  return events;
+}
+
+void StampReader::count_sorted_events(std::size_t count, std::int64_t last_time_ns,
+                                      const stamp_format::DecodedSummary& summary) {
+  summary_.event_count += count;
+  last_time_ns_ = max_time_ns_ = last_time_ns;
   summary_.max_earliest_distance_ns =
       std::max(summary_.max_earliest_distance_ns, summary.max_earliest_distance_ns);
   summary_.max_latest_distance_ns =
       std::max(summary_.max_latest_distance_ns, summary.max_latest_distance_ns);
-  return true;
 }
 
 void StampReader::append_decoded(EventBatch& batch, const StampedEvent& event) {

@@ -77,8 +77,8 @@ class StampReader {
   /// above `max_bound_ns`. Precedes any read.
   [[nodiscard]] virtual Result<> seek_slice(std::uint64_t /*max_bound_ns*/) { return {}; }
 
-  /// Appends events until `batch` has `byte_count` bytes, and returns false if the input ended
-  /// first. On an error, `batch` has the events before the defect.
+  /// Appends events until `batch` has `byte_count` bytes or a block ends, and returns false if the
+  /// input ended first. On an error, `batch` has the events before the defect.
   [[nodiscard]] virtual Result<bool> read_events(EventBatch& batch, std::size_t byte_count) = 0;
 
   /// Makes read_refined_events() narrow the intervals. Keeps the references.
@@ -87,6 +87,10 @@ class StampReader {
   }
   /// As read_events(), with the intervals that the history proves, if there is one.
   [[nodiscard]] Result<bool> read_refined_events(EventBatch& batch, std::size_t byte_count);
+
+  /// Returns the next block in its packed form, if it has one and no event of the input is out of
+  /// order. Otherwise, and at the end, read_refined_events() continues.
+  [[nodiscard]] std::optional<stamp_format::PackedEvents> read_packed_events();
 
   /// Returns the carried column that holds StampedEvent::payload, if that is an event identifier.
   [[nodiscard]] virtual std::optional<std::size_t> get_event_id_column() const { return {}; }
@@ -125,6 +129,10 @@ class StampReader {
   [[nodiscard]] std::int64_t get_max_time_ns() const { return max_time_ns_; }
 
  protected:
+  /// As read_packed_events(). No event may precede get_max_time_ns().
+  [[nodiscard]] virtual std::optional<stamp_format::DecodedSummary> decode_packed_events(
+      stamp_format::PackedEvents& /*events*/) { return std::nullopt; }
+
   [[nodiscard]] InputFile& get_input() { return file_; }
   [[nodiscard]] const MergeOptions& get_options() const { return options_; }
   [[nodiscard]] std::int64_t get_initial_time_ns() const { return initial_time_ns_; }
@@ -174,6 +182,8 @@ class StampReader {
   [[nodiscard]] static std::string describe_rejection(Stamp stamp);
 
  private:
+  void count_sorted_events(std::size_t count, std::int64_t last_time_ns, const stamp_format::DecodedSummary& summary);
+
   void count_distances(const Stamp& stamp) {
     summary_.max_earliest_distance_ns = std::max(summary_.max_earliest_distance_ns,
                                                  get_distance_ns(stamp.earliest_ns, stamp.time_ns));

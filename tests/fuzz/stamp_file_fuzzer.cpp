@@ -28,12 +28,15 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     std::uint64_t event_count = 0;
     while (source.has_unread_input()) {
       require_invariant(source.extend_buffer(200).has_value());
-      const auto events = source.get_events();
-      require_invariant(std::ranges::is_sorted(events, {}, &StampedEvent::get_time_ns));
-      require_invariant(events.empty() || (events.front().get_time_ns() >= slice.first_ns &&
-                                           events.back().get_time_ns() <= slice.last_ns));
-      event_count += events.size();
-      source.consume_events(events.size());
+      std::vector<std::int64_t> times_ns;
+      for (std::size_t index = 0; index < source.get_settled_count(); ++index) {
+        times_ns.push_back(source.get_time_ns(index));
+      }
+      require_invariant(std::ranges::is_sorted(times_ns));
+      require_invariant(times_ns.empty() || (times_ns.front() >= slice.first_ns &&
+                                           times_ns.back() <= slice.last_ns));
+      event_count += times_ns.size();
+      source.consume_events(times_ns.size());
     }
     require_invariant(event_count == source.get_summary().event_count);
   }

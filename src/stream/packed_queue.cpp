@@ -1,0 +1,138 @@
+#include "stream/packed_queue.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "stamp_format/records.h"
+
+namespace curlew {
+namespace {
+
+using stamp_format::PackedEvents;
+
+/// Returns the longest prefix of `events` that one PackedEvents can hold.
+PackedEvents pack_prefix(std::span<const StampedEvent> events) {
+  std::array<std::uint64_t, stamp_format::kMaxBlockEventCount> words;
+  events = events.first(std::min(events.size(), words.size()));
+  const Stamp first = events[0].stamp;
+  const PackedEvents::Base base{
+      static_cast<std::uint64_t>(first.time_ns),
+      get_distance_ns(first.earliest_ns, first.time_ns) - PackedEvents::kInitialOffset,
+      get_distance_ns(first.time_ns, first.latest_ns) - PackedEvents::kInitialOffset};
+  const std::uint64_t first_id = events[0].payload;
+  const std::uint64_t id_step = events.size() > 1 ? events[1].payload - first_id : 0;
+  std::uint64_t id_difference_bits = 0;
+  std::size_t count = 0;
+  for (const StampedEvent& event : events) {
+    const auto [time_ns, earliest_ns, latest_ns] = event.stamp;
+    const std::uint64_t time = time_ns - base.time_ns;
+    const std::uint64_t earliest = get_distance_ns(earliest_ns, time_ns) - base.earliest_distance_ns;
+    const std::uint64_t latest = get_distance_ns(time_ns, latest_ns) - base.latest_distance_ns;
+    if (time > PackedEvents::kTimeMask || (earliest | latest) > PackedEvents::kDistanceMask ||
+        (event.get_attribute_bits() & ~StampedEvent::kUncertainBit) !=
+            StampedEvent::kSynchronizedBit) {
+      break;
+    }
+    id_difference_bits |= event.payload - first_id - count * id_step;
+    words[count++] = time | (event.is_uncertain ? PackedEvents::kUncertainBit : 0) |
+                     earliest << PackedEvents::kEarliestShift |
+                     latest << PackedEvents::kLatestShift;
+  }
+  if (id_difference_bits == 0) {
+    return {base, first_id, id_step, false, {words.data(), words.data() + count}};
+  }
+  PackedEvents packed{.base = base, .has_id_words = true, .words = std::vector<std::uint64_t>(2 * count)};
+  for (std::size_t index = 0; index < count; ++index) {
+    packed.words[2 * index] = words[index];
+    packed.words[2 * index + 1] = events[index].payload;
+  }
+  return packed;
+}
+
+}  // namespace
+
+std::size_t EventRun::count_events_until(std::int64_t max_time_ns) const {
+  const std::size_t size = get_event_size();
+  // A StampedEvent starts with its time.
+  const bool is_packed = size != sizeof(StampedEvent);
+  const std::uint64_t mask = is_packed ? PackedEvents::kTimeMask : UINT64_MAX;
+  const auto is_included = [&](std::size_t index) {
+    std::uint64_t word = 0;
+    std::memcpy(&word, next + index * size, sizeof word);
+    return static_cast<std::int64_t>(base.time_ns + (word & mask)) <= max_time_ns;
+  };
+  std::size_t first = 0;
+  for (std::size_t count = get_count(); count > 0; count /= 2) {
+    first += is_included(first + count / 2) ? count - count / 2 : 0;
+  }
+  return first;
+}
+
+void PackedQueue::push_packed(PackedEvents events, std::size_t begin_index, std::size_t end_index) {
+  if (begin_index < end_index) {
+    const std::size_t number_offset = end_number_ - begin_index;
+    end_number_ += end_index - begin_index;
+    chunks_.push_back({end_number_, number_offset, std::move(events)});
+  }
+}
+
+std::size_t PackedQueue::push_events(std::span<const StampedEvent> events) {
+  constexpr std::size_t kMinChunkEventCount = 16;
+  std::size_t pushed_count = 0;
+  while (pushed_count < events.size()) {
+    PackedEvents packed = pack_prefix(events.subspan(pushed_count));
+    const std::size_t count = packed.get_count();
+    if (count < std::min(kMinChunkEventCount, events.size() - pushed_count)) {
+      break;
+    }
+    push_packed(std::move(packed), 0, count);
+    pushed_count += count;
+  }
+  return pushed_count;
+}
+
+void PackedQueue::pop_events(std::size_t count) {
+  begin_number_ += count;
+  if (count > 0) {
+    chunks_.erase(chunks_.begin(),
+                  std::ranges::upper_bound(chunks_, begin_number_, {}, &Chunk::end_number));
+  }
+}
+
+std::vector<StampedEvent> PackedQueue::take_events() {
+  std::vector<StampedEvent> events;
+  for (const Chunk& chunk : std::exchange(chunks_, {})) {
+    for (; begin_number_ < chunk.end_number; ++begin_number_) {
+      const std::size_t index = begin_number_ - chunk.number_offset;
+      events.push_back(
+          {.stamp = chunk.events.get_stamp(index),
+           .payload = chunk.events.get_event_id(index),
+           .is_uncertain = (*chunk.events.get_words(index) & PackedEvents::kUncertainBit) != 0,
+           .is_synchronized = true});
+    }
+  }
+  return events;
+}
+
+const PackedQueue::Chunk& PackedQueue::find_chunk(std::size_t number) const {
+  return *std::ranges::upper_bound(chunks_, number, {}, &Chunk::end_number);
+}
+
+std::int64_t PackedQueue::get_time_ns(std::size_t index) const {
+  const Chunk& chunk = find_chunk(begin_number_ + index);
+  return chunk.events.get_time_ns(begin_number_ + index - chunk.number_offset);
+}
+
+EventRun PackedQueue::get_run(std::size_t begin_index, std::size_t end_index) const {
+  const auto& [chunk_end_number, number_offset, events] = find_chunk(begin_number_ + begin_index);
+  const std::size_t first = begin_number_ + begin_index - number_offset;
+  const std::size_t end_number = std::min(chunk_end_number, begin_number_ + end_index);
+  return {.next = reinterpret_cast<const std::byte*>(events.get_words(first)),
+          .end = reinterpret_cast<const std::byte*>(events.get_words(end_number - number_offset)),
+          .base = events.base,
+          .next_id = events.first_id + first * events.id_step,
+          .id_step = events.id_step,
+          .layout = events.has_id_words ? EventRun::Layout::kPackedWithIds : EventRun::Layout::kPacked};
+}
+
+}  // namespace curlew

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <algorithm>
+#include <bit>
+#include <span>
+
+#include "stream/event_batch.h"
+
+// A stable radix sort of events by time, which moves keys of 8 bytes instead of the events.
+
+namespace curlew {
+
+/// The leading bits of an event's time within its range, above the event's index.
+using SortKey = std::uint64_t;
+inline constexpr unsigned kIndexBitCount = 32;
+inline constexpr unsigned kMaxDigitBitCount = 12;
+
+[[nodiscard]] inline std::uint32_t get_event_index(SortKey key) { return static_cast<std::uint32_t>(key); }
+
+/// Maps the times of a range to the prefixes that one or two counting passes sort.
+struct TimeScale {
+  TimeScale(std::int64_t first_ns, std::int64_t last_ns, std::size_t event_count)
+      : min_time_ns(first_ns) {
+    const auto span_bit_count =
+        static_cast<unsigned>(std::bit_width(get_distance_ns(first_ns, last_ns)));
+    const unsigned digit_bit_count =
+        std::clamp(static_cast<unsigned>(std::bit_width(event_count)), 4U, kMaxDigitBitCount);
+    bit_count = std::min(span_bit_count, 2 * digit_bit_count);
+    low_bit_count = bit_count <= digit_bit_count ? 0 : bit_count / 2;
+    shift = span_bit_count - bit_count;
+  }
+
+  [[nodiscard]] SortKey make_key(std::int64_t time_ns, std::size_t index) const {
+    return get_distance_ns(min_time_ns, time_ns) >> shift << kIndexBitCount | index;
+  }
+
+  std::int64_t min_time_ns;
+  unsigned bit_count;      ///< Of a prefix.
+  unsigned low_bit_count;  ///< Of its first digit; 0 if it has only one.
+  unsigned shift;          ///< The bits of a time that the prefix omits.
+};
+
+/// Sorts `keys`, which are in the order of their indices into `events`. Returns `keys` or `scratch`,
+/// whichever has the result. Both have the same size.
+[[nodiscard]] std::span<SortKey> sort_keys(std::span<SortKey> keys, std::span<SortKey> scratch,
+                                           const TimeScale& scale, const StampedEvent* events);
+
+}  // namespace curlew
