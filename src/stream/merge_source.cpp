@@ -14,6 +14,8 @@ namespace {
 /// The least that is read at a time once events follow the slice.
 constexpr std::size_t kMinSkipByteCount = std::size_t{8} << 10;
 
+const std::size_t kPackedEventCharge = getenv("CH") ? atoi(getenv("CH")) : 16;
+
 /// Returns how many bytes of events each source should buffer.
 std::vector<std::size_t> divide_buffer(std::span<const MergeSource> sources,
                                        std::size_t byte_count) {
@@ -317,11 +319,13 @@ Result<bool> MergeSource::read_buffered_events(std::size_t byte_count) {
 }
 
 Result<> MergeSource::extend_buffer(std::size_t byte_count) {
-  const std::size_t expected_count = settled_count_ + byte_count / sizeof(StampedEvent) + 1;
+  const std::size_t expected_count = settled_count_ + byte_count / kPackedEventCharge + 1;
+  bool may_change_front = settled_count_ == 0;
   for (bool needs_more = packed_.get_count() < expected_count; needs_more && has_unread_input_;) {
     bool is_past_slice = false;
     if (!read_packed_events()) {
       CURLEW_ASSIGN_OR_RETURN(is_past_slice, read_buffered_events(byte_count));
+      may_change_front = true;
       // Geometric growth keeps the cost of sorting a growing buffer proportional to its final size.
       byte_count = std::max({byte_count, buffer_.get_byte_count() / 4, is_past_slice ? kMinSkipByteCount : 0});
     }
@@ -333,12 +337,14 @@ Result<> MergeSource::extend_buffer(std::size_t byte_count) {
                                                : std::min(packed_.get_count(), expected_count);
   if (settled_count_ > 0) {
     settled_time_ns_ = get_time_ns(settled_count_ - 1);
-    first_time_ns_ = get_time_ns(0);
+    min_time_ns_ = may_change_front ? get_time_ns(0) : min_time_ns_;
   }
   return {};
 }
 
-void MergeSource::consume_events(std::size_t event_count) {
+void MergeSource::consume_events(std::size_t event_count, std::int64_t merged_time_ns) {
+  merged_time_ns_ = merged_time_ns;
+  min_time_ns_ = std::max(min_time_ns_, merged_time_ns);
   last_consumed_count_ = event_count;
   if (event_count == 0) {
     return;
@@ -348,12 +354,14 @@ void MergeSource::consume_events(std::size_t event_count) {
   consumed_count_ += event_count - packed_count;
   buffered_settled_count_ -= event_count - packed_count;
   settled_count_ -= event_count;
-  if (settled_count_ > 0) {
-    first_time_ns_ = get_time_ns(0);
-  }
   if (!has_unread_input_ && consumed_count_ > buffered_settled_count_) {
     compact_buffer(0);
   }
+}
+
+std::size_t MergeSource::get_settled_byte_count() const {
+  return (settled_count_ - buffered_settled_count_) * kPackedEventCharge +
+         buffered_settled_count_ * mean_event_size_;
 }
 
 std::int64_t MergeSource::get_time_ns(std::size_t index) const {
@@ -373,10 +381,9 @@ EventRun MergeSource::get_run(std::size_t begin_index, std::size_t end_index) co
           .layout = buffer_.text.empty() ? EventRun::Layout::kUnpacked : EventRun::Layout::kUnpackedWithText};
 }
 
-std::size_t MergeSource::find_event_after(std::int64_t time_ns, std::size_t begin_index,
-                                          std::size_t end_index) const {
-  while (begin_index < end_index) {
-    const EventRun run = get_run(begin_index, end_index);
+std::size_t MergeSource::find_event_after(std::int64_t time_ns, std::size_t begin_index) const {
+  while (begin_index < settled_count_) {
+    const EventRun run = get_run(begin_index, settled_count_);
     const std::size_t count = run.count_events_until(time_ns);
     begin_index += count;
     if (count < run.get_count()) {

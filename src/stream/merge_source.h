@@ -26,20 +26,20 @@ class MergeSource {
   /// ends the input. Fails only if the scratch file does.
   [[nodiscard]] Result<> extend_buffer(std::size_t byte_count);
 
-  /// Removes the first `event_count` settled events.
-  void consume_events(std::size_t event_count);
+  /// Removes the first `event_count` settled events. The others are not below `merged_time_ns`, and an
+  /// unread one that is has come too late to be merged in order.
+  void consume_events(std::size_t event_count, std::int64_t merged_time_ns);
 
-  /// Counts the settled events: those that no unread event is expected to precede. The next six
+  /// Counts the settled events: those that no unread event is expected to precede. The next
   /// functions access them by index.
   [[nodiscard]] std::size_t get_settled_count() const { return settled_count_; }
   [[nodiscard]] std::int64_t get_time_ns(std::size_t index) const;
-  /// As get_time_ns(0), without a cache miss on the events.
-  [[nodiscard]] std::int64_t get_first_time_ns() const { return first_time_ns_; }
+  /// Returns at most get_time_ns(0), without a cache miss on the events.
+  [[nodiscard]] std::int64_t get_min_time_ns() const { return min_time_ns_; }
   /// Returns the longest run that starts at `begin_index`, and ends by `end_index`.
   [[nodiscard]] EventRun get_run(std::size_t begin_index, std::size_t end_index) const;
-  /// Returns the first index in [begin_index, end_index) with a time above `time_ns`, or `end_index`.
-  [[nodiscard]] std::size_t find_event_after(std::int64_t time_ns, std::size_t begin_index,
-                                             std::size_t end_index) const;
+  /// Returns the first index from `begin_index` on with a time above `time_ns`, or the count.
+  [[nodiscard]] std::size_t find_event_after(std::int64_t time_ns, std::size_t begin_index) const;
   void prefetch_events(std::size_t end_index) const;
   /// Returns what the offsets of events with text refer to.
   [[nodiscard]] const std::string& get_text() const { return buffer_.text; }
@@ -47,9 +47,7 @@ class MergeSource {
   /// Returns the time of the last event that was settled.
   [[nodiscard]] std::int64_t get_settled_time_ns() const { return settled_time_ns_; }
   /// Returns the approximate size of the settled events.
-  [[nodiscard]] std::size_t get_settled_byte_count() const {
-    return settled_count_ * mean_event_size_;
-  }
+  [[nodiscard]] std::size_t get_settled_byte_count() const;
   /// Returns the approximate size in bytes of all events decoded so far.
   [[nodiscard]] std::size_t get_total_size() const {
     return get_summary().event_count * mean_event_size_;
@@ -63,9 +61,6 @@ class MergeSource {
   [[nodiscard]] const OutsideEnds& get_outside_ends() const { return outside_ends_; }
   [[nodiscard]] const SourceSummary& get_summary() const { return reader_->get_summary(); }
   [[nodiscard]] const StampReader& get_reader() const { return *reader_; }
-
-  /// A later event of this input with a time below `time_ns` is too late to be merged in order.
-  void set_merged_time_ns(std::int64_t time_ns) { merged_time_ns_ = time_ns; }
 
  private:
   /// Appends about `byte_count` bytes of events to `batch`, which stays sorted. A defect of the
@@ -105,7 +100,7 @@ class MergeSource {
   std::size_t last_consumed_count_ = 1;
   std::size_t mean_event_size_ = sizeof(StampedEvent);
   std::int64_t settled_time_ns_ = TimeSlice::kMinNs;
-  std::int64_t first_time_ns_ = TimeSlice::kMinNs;
+  std::int64_t min_time_ns_ = TimeSlice::kMinNs;
   std::int64_t merged_time_ns_ = TimeSlice::kMinNs;
   /// The sort key of the last event before the slice that has no time of its own.
   std::int64_t untimed_key_ns_ = TimeSlice::kMinNs;

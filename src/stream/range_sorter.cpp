@@ -1,206 +1,198 @@
 #include "stream/range_sorter.h"
 
 #include <algorithm>
-#include <ranges>
 #include <utility>
 
 #include "common/prefetch.h"
-#include "stream/time_sort.h"
 
 namespace curlew {
 namespace {
 
-using stamp_format::PackedEvents;
-
 /// Limits the room that the buffers need for one run.
-constexpr std::size_t kMaxRunCount = 4096;
-
-/// Where the next gathered event and its key go.
-struct GatherOutput {
-  TimeScale scale;
-  StampedEvent* events;
-  SortKey* keys;
-  std::size_t count;
-};
-
-// These copy the events of `run` with times up to `max_time_ns`.
-
-template <bool kHasIdWords>
-[[gnu::always_inline]] inline void copy_packed_events(EventRun& run,
-                                                      std::int64_t max_time_ns, GatherOutput& output) {
-  static_assert(PackedEvents::kUncertainBit << 1 == StampedEvent::kUncertainBit);
-  const PackedEvents::Base base = run.base;
-  const std::uint64_t attributes = run.source_index | StampedEvent::kSynchronizedBit;
-  std::uint64_t event_id = run.next_id;
-  const auto* words = reinterpret_cast<const std::uint64_t*>(run.next);
-  for (; words != reinterpret_cast<const std::uint64_t*>(run.end); words += kHasIdWords ? 2 : 1) {
-    const std::uint64_t word = words[0];
-    if (base.get_time_ns(word) > max_time_ns) {
-      break;
-    }
-    StampedEvent& event = output.events[output.count];
-    event.stamp = base.get_stamp(word);
-    event.payload = kHasIdWords ? words[1] : std::exchange(event_id, event_id + run.id_step);
-    event.set_attribute_bits(attributes | (word & PackedEvents::kUncertainBit) << 1);
-    output.keys[output.count] = output.scale.make_key(base.get_time_ns(word), output.count);
-    ++output.count;
-  }
-  run.next_id = event_id;
-  run.next = reinterpret_cast<const std::byte*>(words);
-}
-
-/// Returns the attribute bits that all the events have.
-[[gnu::always_inline]] inline std::uint64_t copy_unpacked_events(EventRun& run,
-                                                                 std::int64_t max_time_ns,
-                                                                 GatherOutput& output) {
-  std::uint64_t common_bits = UINT64_MAX;
-  const auto* event = reinterpret_cast<const StampedEvent*>(run.next);
-  for (; event != reinterpret_cast<const StampedEvent*>(run.end) && event->get_time_ns() <= max_time_ns; ++event) {
-    const std::uint64_t attributes = event->get_attribute_bits();
-    common_bits &= attributes;
-    output.keys[output.count] = output.scale.make_key(event->get_time_ns(), output.count);
-    StampedEvent& copy = output.events[output.count++];
-    copy.stamp = event->stamp;
-    copy.payload = event->payload;
-    copy.set_attribute_bits(attributes | run.source_index);
-  }
-  run.next = reinterpret_cast<const std::byte*>(event);
-  return common_bits;
-}
-
-struct GatherBuffers {
-  std::vector<StampedEvent> events;
-  std::vector<SortKey> keys;
-  std::vector<SortKey> scratch;
-};
+constexpr std::size_t kMaxRunCount = stamp_format::kMaxBlockEventCount;
 
 }  // namespace
 
-/// The events of one range, source after source. Thousands of sources exceed the TLB, so they are
-/// read once, into buffers that stay in cache.
-struct RangeSorter::GatheredEvents {
-  /// Makes room for `added_count` further events.
-  void reserve_events(std::size_t added_count) {
-    if (const std::size_t size = output.count + added_count; size > buffers.events.size()) {
-      buffers.events.resize(size + size / 4);
-      buffers.keys.resize(buffers.events.size());
-      buffers.scratch.resize(buffers.events.size());
-    }
-    output.events = buffers.events.data();
-    output.keys = buffers.keys.data();
-  }
-
-  /// Takes the text of `events`, which is part of `text`.
-  void append_text(const std::string& text, std::span<StampedEvent> events) {
-    const std::uint64_t first_offset = events.front().payload;
-    texts.emplace_back(&text[first_offset], events.back().payload + events.back().text_size - first_offset);
-    for (StampedEvent& event : events) {
-      event.payload += text_size - first_offset;
-    }
-    text_size += texts.back().size();
-  }
-
-  GatherBuffers& buffers;
-  GatherOutput output;
-  std::size_t expected_run_count;  ///< Of the events of one source.
-  std::vector<std::string_view> texts;
-  std::size_t text_size = 0;
-  std::uint64_t common_bits = UINT64_MAX;
-};
-
-RangeSorter::RangeSorter(std::span<const MergeSource> sources, std::vector<SourceInterval> intervals)
-    : sources_(sources), runs_(intervals.size()), rests_(std::move(intervals)) {
-  for (std::size_t index = 0; index < runs_.size(); ++index) {
-    load_run(index);
+void RangeSorter::start_at(std::span<const MergeSource> sources,
+                           std::span<const SourcePosition> starts) {
+  sources_ = sources;
+  runs_.resize(starts.size());
+  run_end_indices_.resize(starts.size());
+  for (std::size_t index = 0; index < starts.size(); ++index) {
+    runs_[index].source_index = starts[index].source_index;
+    run_end_indices_[index] = starts[index].event_index;
+    load_run(index, SIZE_MAX);
   }
 }
 
-void RangeSorter::load_run(std::size_t index) {
-  auto& [source_index, begin_index, end_index] = rests_[index];
+void RangeSorter::load_run(std::size_t index, std::size_t end_index) {
   EventRun& run = runs_[index];
-  run = begin_index < end_index
-            ? sources_[source_index].get_run(begin_index, std::min(end_index, begin_index + kMaxRunCount))
+  const std::uint32_t source_index = run.source_index;
+  const MergeSource& source = sources_[source_index];
+  end_index = std::min(end_index, source.get_settled_count());
+  std::size_t& next_index = run_end_indices_[index];
+  run = next_index < end_index
+            ? source.get_run(next_index, std::min(end_index, next_index + kMaxRunCount))
             : EventRun{};
-  begin_index += run.get_count();
+  next_index += run.get_count();
   run.source_index = source_index;
-  run.is_last = begin_index == end_index;
+  run.is_last = next_index == end_index;
 }
 
-void RangeSorter::gather_events(std::size_t first_index, std::size_t end_index,
-                                std::int64_t max_time_ns, GatheredEvents& gathered) {
-  static const std::size_t kPrefetchDistance = getenv("PD") ? atoi(getenv("PD")) : 16;
-  constexpr std::size_t kMaxPrefetchCount = 12;
-  const std::size_t prefetch_count = std::min(gathered.expected_run_count * 3 / 2 + 2, kMaxPrefetchCount);
-  GatherOutput output = gathered.output;  // A copy stays in registers.
-  std::size_t capacity = 0;
-  EventRun* const runs = runs_.data();
+template <bool kHasIdWords>
+void RangeSorter::gather_packed_run(EventRun& run, std::int64_t max_time_ns) {
+  const stamp_format::PackedEvents::Base base = run.base;
+  const TimeScale scale = scale_;
+  const auto base_index = static_cast<std::uint32_t>(bases_.size());
+  GatheredEvent* const gathered = gathered_events_.data();
+  SortKey* const keys = keys_.data();
+  const auto* const first = reinterpret_cast<const std::uint64_t*>(run.next);
+  const auto* const end = reinterpret_cast<const std::uint64_t*>(run.end);
+  const std::uint64_t* words = first;
+  const std::size_t first_index = gathered_count_;
+  std::size_t index = first_index;
+  for (; words != end && base.get_time_ns(*words) <= max_time_ns; words += kHasIdWords ? 2 : 1) {
+    const std::uint64_t word = words[0];
+    gathered[index] = {word, base_index,
+                       static_cast<std::uint32_t>(kHasIdWords ? event_ids_.size() : 0)};
+    keys[index] = scale.make_key(base.get_time_ns(word), index);
+    ++index;
+    if constexpr (kHasIdWords) {
+      event_ids_.push_back(words[1]);
+    }
+  }
+  if (index > first_index) {
+    const std::uint64_t id_step = kHasIdWords ? 0 : run.id_step;
+    bases_.push_back({base, run.source_index | StampedEvent::kSynchronizedBit,
+                      kHasIdWords ? 0 : run.next_id - first_index * id_step, id_step});
+    run.next_id += (index - first_index) * id_step;
+    run.next = reinterpret_cast<const std::byte*>(words);
+    gathered_count_ = index;
+  }
+}
+
+void RangeSorter::gather_unpacked_run(EventRun& run, std::int64_t max_time_ns) {
+  const auto* const first = reinterpret_cast<const StampedEvent*>(run.next);
+  const auto* const end = reinterpret_cast<const StampedEvent*>(run.end);
+  const StampedEvent* event = first;
+  const std::uint64_t text_shift =
+      run.layout == EventRun::Layout::kUnpackedWithText ? text_.size() - first->payload : 0;
+  std::uint64_t common_bits = UINT64_MAX;
+  for (; event != end && event->get_time_ns() <= max_time_ns; ++event, ++gathered_count_) {
+    gathered_events_[gathered_count_] = {0, kUnpacked,
+                                         static_cast<std::uint32_t>(unpacked_events_.size())};
+    keys_[gathered_count_] = scale_.make_key(event->get_time_ns(), gathered_count_);
+    const std::uint64_t attributes = event->get_attribute_bits();
+    common_bits &= attributes;
+    StampedEvent& copy = unpacked_events_.emplace_back(*event);
+    copy.payload = event->payload + text_shift;
+    copy.set_attribute_bits(attributes | run.source_index);
+  }
+  if (run.layout == EventRun::Layout::kUnpackedWithText && event != first) {
+    text_.append(sources_[run.source_index].get_text(), first->payload,
+                 event[-1].payload + event[-1].text_size - first->payload);
+  }
+  has_unsynchronized_events_ |= (common_bits & StampedEvent::kSynchronizedBit) == 0;
+  run.next = reinterpret_cast<const std::byte*>(event);
+}
+
+void RangeSorter::gather_run(EventRun& run, std::int64_t max_time_ns) {
+  if (const std::size_t size = gathered_count_ + kMaxRunCount + 128; size > keys_.size()) [[unlikely]] {
+    gathered_events_.resize(size + kMaxRunCount);
+    keys_.resize(gathered_events_.size());
+    scratch_keys_.resize(gathered_events_.size());
+  }
+  if (run.layout == EventRun::Layout::kPacked) {
+    gather_packed_run<false>(run, max_time_ns);
+  } else if (run.layout == EventRun::Layout::kPackedWithIds) {
+    gather_packed_run<true>(run, max_time_ns);
+  } else if (run.next != run.end) {
+    gather_unpacked_run(run, max_time_ns);
+  }
+}
+
+[[gnu::flatten]] void RangeSorter::gather_events(std::size_t first_index, std::size_t end_index,
+                                                 std::int64_t max_time_ns) {
+  static const std::size_t kPrefetchDistance = getenv("PD") ? atoi(getenv("PD")) : 6;
   for (std::size_t index = first_index; index < end_index; ++index) {
     if (index + kPrefetchDistance < end_index) {
-      const EventRun& later = runs[index + kPrefetchDistance];
-      __builtin_prefetch(later.next);
-      __builtin_prefetch(later.next + 64);
-      if (later.layout != EventRun::Layout::kPacked) {
-        prefetch_range(std::span(later.next + 128, std::max<std::size_t>(prefetch_count * later.get_event_size(), 128) - 128));
-      }
+      const EventRun& later = runs_[index + kPrefetchDistance];
+      prefetch_range(std::span(later.next, std::min<std::size_t>(prefetch_count_ * later.get_event_size(),
+                                                                 later.end - later.next)));
     }
-    for (EventRun& run = runs[index];; load_run(index)) {
-      if (output.count + kMaxRunCount > capacity) [[unlikely]] {
-        gathered.output = output;
-        gathered.reserve_events(kMaxRunCount);
-        output = gathered.output;
-        capacity = gathered.buffers.events.size();
-      }
-      if (run.layout == EventRun::Layout::kPacked) [[likely]] {
-        copy_packed_events<false>(run, max_time_ns, output);
-      } else if (run.layout == EventRun::Layout::kPackedWithIds) {
-        copy_packed_events<true>(run, max_time_ns, output);
-      } else {
-        const std::size_t previous_count = output.count;
-        gathered.common_bits &= copy_unpacked_events(run, max_time_ns, output);
-        if (run.layout == EventRun::Layout::kUnpackedWithText && output.count > previous_count) {
-          gathered.append_text(sources_[run.source_index].get_text(),
-                               {output.events + previous_count, output.events + output.count});
-        }
-      }
-      if (run.next != run.end || run.is_last) [[likely]] {
-        break;
-      }
+    EventRun& run = runs_[index];
+    gather_run(run, max_time_ns);
+    while (run.next == run.end && !run.is_last) [[unlikely]] {
+      load_run(index, SIZE_MAX);
+      gather_run(run, max_time_ns);
     }
   }
-  gathered.output = output;
 }
 
-EventBatch RangeSorter::merge_range(std::int64_t min_time_ns, const EventKey& last_key,
-                                    std::size_t expected_count) {
-  thread_local GatherBuffers buffers;
+void RangeSorter::sort_range(std::int64_t min_time_ns, const EventKey& last_key,
+                             std::size_t expected_count) {
+  constexpr std::size_t kMaxPrefetchCount = 64;
   const auto [last_ns, last_source_index, last_event_index] = last_key;
-  GatheredEvents gathered{buffers, {TimeScale(min_time_ns, last_ns, expected_count)}, expected_count / runs_.size()};
+  gathered_count_ = 0;
+  bases_.clear();
+  event_ids_.assign(1, 0);
+  unpacked_events_.clear();
+  text_.clear();
+  has_unsynchronized_events_ = false;
+  scale_ = TimeScale(min_time_ns, last_ns, expected_count);
+  prefetch_count_ = std::min(expected_count * 5 / 4 / runs_.size() + 8, kMaxPrefetchCount);
+
   // At `last_ns`, the range has all events of the sources before the last key's, and none after.
   const std::size_t last_run =
-      std::ranges::lower_bound(rests_, last_source_index, {}, &SourceInterval::source_index) - rests_.begin();
-  gather_events(0, last_run, last_ns, gathered);
-  SourceInterval& rest = rests_[last_run];
-  rest.begin_index -= runs_[last_run].get_count();
-  const std::size_t end_index = std::exchange(rest.end_index, last_event_index + 1);
-  load_run(last_run);
-  gather_events(last_run, last_run + 1, last_ns, gathered);
-  rest.end_index = end_index;
-  load_run(last_run);
+      std::ranges::lower_bound(runs_, last_source_index, {}, &EventRun::source_index) -
+      runs_.begin();
+  gather_events(0, last_run, last_ns);
+  run_end_indices_[last_run] = get_position(last_run).event_index;
+  do {
+    load_run(last_run, last_event_index + 1);
+    gather_run(runs_[last_run], last_ns);
+  } while (!runs_[last_run].is_last);
+  load_run(last_run, SIZE_MAX);
   if (last_ns != TimeSlice::kMinNs) {
-    gather_events(last_run + 1, runs_.size(), last_ns - 1, gathered);
+    gather_events(last_run + 1, runs_.size(), last_ns - 1);
   }
 
-  const auto [scale, events, keys, count] = gathered.output;
-  const auto sorted = sort_keys({keys, count}, std::span(buffers.scratch).first(count), scale, events) |
-                      std::views::transform([first = events](SortKey key) -> const StampedEvent& {
-                        return first[get_event_index(key)];
-                      });
-  EventBatch batch{.events = {sorted.begin(), sorted.end()},
-                   .may_have_unsynchronized_events = (gathered.common_bits & StampedEvent::kSynchronizedBit) == 0};
-  batch.text.reserve(gathered.text_size);
-  for (const std::string_view text : gathered.texts) {
-    batch.text += text;
+  sorted_keys_ = sort_keys(std::span(keys_).first(gathered_count_),
+                           std::span(scratch_keys_).first(gathered_count_), scale_,
+                           [this](std::uint32_t index) {
+                             const auto [word, base_index, extra_index] = gathered_events_[index];
+                             return base_index == kUnpacked
+                                        ? unpacked_events_[extra_index].get_time_ns()
+                                        : bases_[base_index].base.get_time_ns(word);
+                           });
+}
+
+EventBatch RangeSorter::take_batch(std::size_t max_count) {
+  using stamp_format::PackedEvents;
+  static_assert(PackedEvents::kUncertainBit << 1 == StampedEvent::kUncertainBit);
+  static const std::size_t kPrefetchDistance = getenv("TD") ? atoi(getenv("TD")) : 32;
+  const std::size_t count = text_.empty() ? std::min(max_count, sorted_keys_.size()) : sorted_keys_.size();
+  EventBatch batch{std::vector<StampedEvent>(count), text_, has_unsynchronized_events_};
+  const GatheredEvent* const gathered = gathered_events_.data();
+  const RunBase* const bases = bases_.data();
+  const std::uint64_t* const event_ids = event_ids_.data();
+  // The buffers have a run's room after the last key, with indices of earlier ranges or zeros.
+  const SortKey* key = sorted_keys_.data();
+  const std::size_t distance = kPrefetchDistance;
+  for (StampedEvent& event : batch.events) {
+    __builtin_prefetch(gathered + get_event_index(key[distance]));
+    const std::uint32_t index = get_event_index(*key++);
+    const auto [word, base_index, extra_index] = gathered[index];
+    if (base_index == kUnpacked) {
+      event = unpacked_events_[extra_index];
+      continue;
+    }
+    const RunBase run = bases[base_index];
+    event.stamp = run.base.get_stamp(word);
+    event.payload = run.first_id + index * run.id_step + event_ids[extra_index];
+    event.set_attribute_bits(run.attributes | (word & PackedEvents::kUncertainBit) << 1);
   }
+  sorted_keys_ = sorted_keys_.subspan(count);
   return batch;
 }
 

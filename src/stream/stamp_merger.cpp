@@ -135,7 +135,7 @@ Result<std::optional<EventBatch>> StampMerger::read_batch() {
     if (batch || !lookahead_ns_) {
       return batch;
     }
-    CURLEW_RETURN_IF_ERROR(merge_next_ranges());
+    CURLEW_RETURN_IF_ERROR(merge_next_batches());
   }
 }
 
@@ -146,17 +146,17 @@ Result<> StampMerger::start_round() {
     lookahead_ns = std::max(lookahead_ns, sources_[index].get_lookahead_ns());
     marker_.add_outside_ends(sources_[index].get_outside_ends(), index);
   }
-  round_ = MergeRound(sources_);
+  round_.start_round(sources_);
   lookahead_ns_ = round_.is_finished() ? std::nullopt : std::optional{lookahead_ns};
   return {};
 }
 
-Result<> StampMerger::merge_next_ranges() {
+Result<> StampMerger::merge_next_batches() {
   if (round_.is_finished()) {
     CURLEW_RETURN_IF_ERROR(start_round());
   }
   CURLEW_RETURN_IF_ERROR(marker_.add_batches(
-      lookahead_ns_ ? round_.merge_next_ranges(marker_) : std::vector<OverlapMarker::MarkedBatch>{}));
+      lookahead_ns_ ? round_.merge_next_batches(marker_) : std::vector<OverlapMarker::MarkedBatch>{}));
   return check_consistency();
 }
 

@@ -56,7 +56,7 @@ class StampMerger {
               const MergeOptions& options);
 
   Result<> start_round();
-  Result<> merge_next_ranges();
+  Result<> merge_next_batches();
   [[nodiscard]] Result<> check_consistency() const;
 
   std::size_t buffer_byte_count_;

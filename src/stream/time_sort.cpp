@@ -1,5 +1,7 @@
 #include "stream/time_sort.h"
 
+#include <array>
+#include <cstring>
 #include <numeric>
 
 namespace curlew {
@@ -11,7 +13,7 @@ constexpr std::size_t kMaxComparedCount = 32;
 /// A stable counting sort by `bit_count` bits of the prefix, from `first_bit` on.
 void sort_by_digit(std::span<const SortKey> input, SortKey* output, unsigned first_bit,
                    unsigned bit_count) {
-  std::array<std::uint32_t, std::size_t{1} << kMaxDigitBitCount> storage;
+  std::array<std::uint32_t, 65536> storage;
   const auto offsets = std::span(storage).first(std::size_t{1} << bit_count);
   const auto get_digit = [&](SortKey key) {
     return key >> (kIndexBitCount + first_bit) & (offsets.size() - 1);
@@ -30,7 +32,7 @@ void sort_by_digit(std::span<const SortKey> input, SortKey* output, unsigned fir
 
 // NOLINTNEXTLINE(misc-no-recursion): each level consumes at least twelve of the 64 bits of a time.
 std::span<SortKey> sort_keys(std::span<SortKey> keys, std::span<SortKey> scratch,
-                             const TimeScale& scale, const StampedEvent* events) {
+                             const TimeScale& scale, const TimeFunction& get_event_time_ns) {
   if (scale.low_bit_count > 0) {
     sort_by_digit(keys, scratch.data(), 0, scale.low_bit_count);
     std::swap(keys, scratch);
@@ -39,8 +41,8 @@ std::span<SortKey> sort_keys(std::span<SortKey> keys, std::span<SortKey> scratch
     sort_by_digit(keys, scratch.data(), scale.low_bit_count, scale.bit_count - scale.low_bit_count);
     std::swap(keys, scratch);
   }
-  const auto get_time_ns = [events](SortKey key) {
-    return events[get_event_index(key)].get_time_ns();
+  const auto get_time_ns = [&](SortKey key) {
+    return get_event_time_ns(get_event_index(key));
   };
   const auto has_same_prefix = [](SortKey left, SortKey right) {
     return (left ^ right) >> kIndexBitCount == 0;
@@ -61,7 +63,7 @@ std::span<SortKey> sort_keys(std::span<SortKey> keys, std::span<SortKey> scratch
     for (SortKey& key : tied) {
       key = finer.make_key(get_time_ns(key), get_event_index(key));
     }
-    const auto sorted = sort_keys(tied, scratch.first(tied.size()), finer, events);
+    const auto sorted = sort_keys(tied, scratch.first(tied.size()), finer, get_event_time_ns);
     std::memmove(tied.data(), sorted.data(), sorted.size_bytes());
   }
   return keys;

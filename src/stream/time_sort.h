@@ -2,9 +2,10 @@
 
 #include <algorithm>
 #include <bit>
+#include <functional>
 #include <span>
 
-#include "stream/event_batch.h"
+#include "curlew/reading.h"
 
 // A stable radix sort of events by time, which moves keys of 8 bytes instead of the events.
 
@@ -13,7 +14,7 @@ namespace curlew {
 /// The leading bits of an event's time within its range, above the event's index.
 using SortKey = std::uint64_t;
 inline constexpr unsigned kIndexBitCount = 32;
-inline constexpr unsigned kMaxDigitBitCount = 12;
+inline const unsigned kMaxDigitBitCount = getenv("DB") ? atoi(getenv("DB")) : 15;
 
 [[nodiscard]] inline std::uint32_t get_event_index(SortKey key) { return static_cast<std::uint32_t>(key); }
 
@@ -25,7 +26,9 @@ struct TimeScale {
         static_cast<unsigned>(std::bit_width(get_distance_ns(first_ns, last_ns)));
     const unsigned digit_bit_count =
         std::clamp(static_cast<unsigned>(std::bit_width(event_count)), 4U, kMaxDigitBitCount);
-    bit_count = std::min(span_bit_count, 2 * digit_bit_count);
+    // With this many bits, few events share a prefix.
+    const auto prefix_bit_count = static_cast<unsigned>(std::bit_width(event_count)) + 6;
+    bit_count = std::min({span_bit_count, 2 * digit_bit_count, prefix_bit_count});
     low_bit_count = bit_count <= digit_bit_count ? 0 : bit_count / 2;
     shift = span_bit_count - bit_count;
   }
@@ -40,9 +43,11 @@ struct TimeScale {
   unsigned shift;          ///< The bits of a time that the prefix omits.
 };
 
-/// Sorts `keys`, which are in the order of their indices into `events`. Returns `keys` or `scratch`,
+using TimeFunction = std::function<std::int64_t(std::uint32_t event_index)>;
+
+/// Sorts `keys`, which are in the order of their indices. Returns `keys` or `scratch`,
 /// whichever has the result. Both have the same size.
 [[nodiscard]] std::span<SortKey> sort_keys(std::span<SortKey> keys, std::span<SortKey> scratch,
-                                           const TimeScale& scale, const StampedEvent* events);
+                                           const TimeScale& scale, const TimeFunction& get_event_time_ns);
 
 }  // namespace curlew

@@ -36,7 +36,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
       require_invariant(times_ns.empty() || (times_ns.front() >= slice.first_ns &&
                                            times_ns.back() <= slice.last_ns));
       event_count += times_ns.size();
-      source.consume_events(times_ns.size());
+      source.consume_events(times_ns.size(), TimeSlice::kMinNs);
     }
     require_invariant(event_count == source.get_summary().event_count);
   }
