@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory_resource>
 #include <vector>
 
 #include "curlew/reading.h"
@@ -58,7 +59,7 @@ struct PackedEvents {
   std::uint64_t first_id = 0;
   std::uint64_t id_step = 0;
   bool has_id_words = false;  ///< Each event has a second word, which is its identifier.
-  std::vector<std::uint64_t> words;
+  std::pmr::vector<std::uint64_t> words;
 };
 
 }  // namespace curlew::stamp_format

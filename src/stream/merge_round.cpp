@@ -5,33 +5,23 @@
 
 #include <algorithm>
 #include <random>
-#include <utility>
+
+#include "common/prefetch.h"
 
 namespace curlew {
 namespace {
 
 // A range should repay its visit to each source, and otherwise be small enough for a core's cache.
 // journal/merge-kernel.md has the measurements.
-const std::size_t kEventsPerVisit = getenv("EPR") ? atoi(getenv("EPR")) : 32;
+const std::size_t kEventsPerVisit = getenv("EPR") ? atoi(getenv("EPR")) : 16;
 constexpr std::size_t kTextEventsPerVisit = 5;
 constexpr std::size_t kMinRangeSize = 8192;
 constexpr std::size_t kMaxRangeSize = 262'144;
 constexpr std::size_t kSampleStride = 1024;
+/// Each task costs a further visit to each source.
+const std::size_t kMaxTaskCount = getenv("TASKS") ? atoi(getenv("TASKS")) : 8;
 const std::size_t kSerialBatchSize = getenv("SB") ? atoi(getenv("SB")) : 2048;
 constexpr std::size_t kParallelBatchSize = 16'384;
-
-/// Returns the index of the first event from `start` on whose key is above `key`.
-std::size_t find_event_after(const MergeSource& source, SourcePosition start, const EventKey& key) {
-  const auto [time_ns, source_index, event_index] = key;
-  if (start.source_index == source_index) {
-    return event_index + 1;
-  }
-  if (start.source_index < source_index) {
-    return source.find_event_after(time_ns, start.event_index);
-  }
-  return time_ns == TimeSlice::kMinNs ? start.event_index
-                                      : source.find_event_after(time_ns - 1, start.event_index);
-}
 
 /// Returns the key of the last event that no unread one can precede, if there is any.
 std::optional<EventKey> find_horizon(std::span<const MergeSource> sources) {
@@ -57,19 +47,18 @@ void MergeRound::start_round(std::span<MergeSource> sources) {
   if (!horizon) {
     return;
   }
-  starts_.clear();
+  source_indices_.clear();
   min_time_ns_ = TimeSlice::kMaxNs;
   for (std::uint32_t index = 0; index < sources.size(); ++index) {
     if (const MergeSource& source = sources[index];
         source.get_settled_count() > 0 && EventKey{source.get_min_time_ns(), index, 0} <= *horizon) {
-      starts_.push_back({index, 0});
+      source_indices_.push_back(index);
       min_time_ns_ = std::min(min_time_ns_, source.get_min_time_ns());
     }
   }
   split_into_ranges(*horizon);
   next_range_ = 0;
-  task_count_ = std::min<std::size_t>(getenv("TASKS") ? atoi(getenv("TASKS")) : tbb::this_task_arena::max_concurrency(), last_keys_.size());
-  sorters_.resize(std::max(sorters_.size(), task_count_));
+  place_cursors();
 }
 
 void MergeRound::split_into_ranges(const EventKey& last_key) {
@@ -77,7 +66,7 @@ void MergeRound::split_into_ranges(const EventKey& last_key) {
   std::minstd_rand random;
   std::size_t next_index = 0;
   bool has_text = false;
-  for (const auto& [source_index, start_index] : starts_) {
+  for (const std::uint32_t source_index : source_indices_) {
     const MergeSource& source = sources_[source_index];
     has_text |= !source.get_text().empty();
     // A random step keeps equally long sources from all being sampled at the same index.
@@ -90,14 +79,43 @@ void MergeRound::split_into_ranges(const EventKey& last_key) {
   }
   std::ranges::sort(samples);
   const std::size_t event_count = (samples.size() + 1) * kSampleStride;
-  const std::size_t range_count =
-      1 + event_count / std::clamp((has_text ? kTextEventsPerVisit : kEventsPerVisit) * starts_.size(),
+  std::size_t range_count =
+      1 + event_count / std::clamp((has_text ? kTextEventsPerVisit : kEventsPerVisit) * source_indices_.size(),
                                    kMinRangeSize, kMaxRangeSize);
+  task_count_ = std::min({range_count, static_cast<std::size_t>(tbb::this_task_arena::max_concurrency()),
+                          has_text ? SIZE_MAX : kMaxTaskCount});
+  range_count = (range_count + task_count_ / 2) / task_count_ * task_count_;
   mean_range_size_ = event_count / range_count;
   for (std::size_t range = 1; range < range_count; ++range) {
     last_keys_.push_back(samples[range * samples.size() / range_count]);
   }
   last_keys_.push_back(last_key);
+}
+
+void MergeRound::place_cursors() {
+  constexpr std::size_t kGrainSize = 64;
+  constexpr std::size_t kMaxPrefetchSize = 4096;
+  sorters_.resize(std::max(sorters_.size(), task_count_));
+  for (RangeSorter& sorter : std::span(sorters_).first(task_count_)) {
+    sorter.set_sources(sources_, source_indices_.size());
+  }
+  tbb::parallel_for(tbb::blocked_range<std::size_t>(0, source_indices_.size(), kGrainSize), [&](auto part) {
+    for (std::size_t index = part.begin(); index < part.end(); ++index) {
+      SourceCursor& cursor = sorters_[0].get_cursor(index) = {.source_index = source_indices_[index]};
+      cursor.load_run(sources_[cursor.source_index]);
+    }
+    for (std::size_t index = part.begin(); task_count_ > 1 && index < part.end(); ++index) {
+      if (index + 1 < part.end()) {
+        const EventRun& next = sorters_[0].get_cursor(index + 1).run;
+        prefetch_range(std::span(next.next, std::min<std::size_t>(next.end - next.next, kMaxPrefetchSize)));
+      }
+      SourceCursor cursor = sorters_[0].get_cursor(index);
+      for (std::size_t task = 1; task < task_count_; ++task) {
+        cursor.skip_events(sources_[cursor.source_index], last_keys_[get_first_range(task) - 1]);
+        sorters_[task].get_cursor(index) = cursor;
+      }
+    }
+  });
 }
 
 void MergeRound::sort_range(RangeSorter& sorter, std::size_t range) const {
@@ -106,23 +124,9 @@ void MergeRound::sort_range(RangeSorter& sorter, std::size_t range) const {
 }
 
 std::vector<OverlapMarker::MarkedBatch> MergeRound::merge_in_parallel(const OverlapMarker& marker) {
-  constexpr std::size_t kMaxPrefetchCount = 1024;
-  const auto get_first_range = [this](std::size_t task) {
-    return task * last_keys_.size() / task_count_;
-  };
-  std::vector starts(task_count_, starts_);
-  tbb::parallel_for(std::size_t{0}, starts_.size(), [&](std::size_t index) {
-    const MergeSource& source = sources_[starts_[index].source_index];
-    source.prefetch_events(std::min(source.get_settled_count(), kMaxPrefetchCount));
-    for (std::size_t task = 1; task < task_count_; ++task) {
-      starts[task][index].event_index =
-          find_event_after(source, starts[task - 1][index], last_keys_[get_first_range(task) - 1]);
-    }
-  });
   std::vector<std::vector<OverlapMarker::MarkedBatch>> task_batches(task_count_);
   tbb::parallel_for(std::size_t{0}, task_count_, [&](std::size_t task) {
     RangeSorter& sorter = sorters_[task];
-    sorter.start_at(sources_, starts[task]);
     for (std::size_t range = get_first_range(task); range < get_first_range(task + 1); ++range) {
       for (sort_range(sorter, range); sorter.has_sorted_events();) {
         task_batches[task].push_back(marker.mark_batch(sorter.take_batch(kParallelBatchSize)));
@@ -144,9 +148,6 @@ std::vector<OverlapMarker::MarkedBatch> MergeRound::merge_next_batches(const Ove
     return batches;
   }
   RangeSorter& sorter = sorters_[0];
-  if (next_range_ == 0) {
-    sorter.start_at(sources_, starts_);
-  }
   if (!sorter.has_sorted_events()) {
     sort_range(sorter, next_range_++);
   }
@@ -159,11 +160,11 @@ std::vector<OverlapMarker::MarkedBatch> MergeRound::merge_next_batches(const Ove
 
 void MergeRound::consume_events() {
   const auto [last_ns, last_source_index, last_event_index] = last_keys_.back();
-  const RangeSorter& sorter = sorters_[task_count_ - 1];
+  RangeSorter& sorter = sorters_[task_count_ - 1];
   std::size_t next = 0;
   for (std::size_t index = 0; index < sources_.size(); ++index) {
-    const bool is_started = next < starts_.size() && starts_[next].source_index == index;
-    sources_[index].consume_events(is_started ? sorter.get_position(next++).event_index : 0,
+    const bool is_started = next < source_indices_.size() && source_indices_[next] == index;
+    sources_[index].consume_events(is_started ? sorter.get_cursor(next++).get_event_index() : 0,
                                    add_saturating(last_ns, index < last_source_index ? 1 : 0));
   }
   last_keys_.clear();

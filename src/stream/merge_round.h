@@ -26,13 +26,18 @@ class MergeRound {
 
  private:
   void split_into_ranges(const EventKey& last_key);
+  /// Gives each task's sorter the start of its first range.
+  void place_cursors();
+  [[nodiscard]] std::size_t get_first_range(std::size_t task) const {
+    return task * last_keys_.size() / task_count_;
+  }
   void sort_range(RangeSorter& sorter, std::size_t range) const;
   [[nodiscard]] std::vector<OverlapMarker::MarkedBatch> merge_in_parallel(
       const OverlapMarker& marker);
   void consume_events();
 
   std::span<MergeSource> sources_;
-  std::vector<SourcePosition> starts_;  ///< Omits most of the sources without an event in the round.
+  std::vector<std::uint32_t> source_indices_;  ///< Omits most of the sources without an event in the round.
   std::vector<EventKey> last_keys_;     ///< Of each range.
   std::int64_t min_time_ns_ = 0;
   std::size_t mean_range_size_ = 0;

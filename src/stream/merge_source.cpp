@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <mutex>
 
-#include "common/prefetch.h"
 #include "stream/input_sorter.h"
 
 namespace curlew {
@@ -14,7 +13,7 @@ namespace {
 /// The least that is read at a time once events follow the slice.
 constexpr std::size_t kMinSkipByteCount = std::size_t{8} << 10;
 
-const std::size_t kPackedEventCharge = getenv("CH") ? atoi(getenv("CH")) : 16;
+const std::size_t kPackedEventCharge = getenv("CH") ? atoi(getenv("CH")) : 40;
 
 /// Returns how many bytes of events each source should buffer.
 std::vector<std::size_t> divide_buffer(std::span<const MergeSource> sources,
@@ -379,26 +378,6 @@ EventRun MergeSource::get_run(std::size_t begin_index, std::size_t end_index) co
   return {.next = bytes.data(),
           .end = bytes.data() + bytes.size(),
           .layout = buffer_.text.empty() ? EventRun::Layout::kUnpacked : EventRun::Layout::kUnpackedWithText};
-}
-
-std::size_t MergeSource::find_event_after(std::int64_t time_ns, std::size_t begin_index) const {
-  while (begin_index < settled_count_) {
-    const EventRun run = get_run(begin_index, settled_count_);
-    const std::size_t count = run.count_events_until(time_ns);
-    begin_index += count;
-    if (count < run.get_count()) {
-      break;
-    }
-  }
-  return begin_index;
-}
-
-void MergeSource::prefetch_events(std::size_t end_index) const {
-  for (std::size_t index = 0; index < end_index;) {
-    const EventRun run = get_run(index, end_index);
-    prefetch_range(std::span(run.next, run.end));
-    index += run.get_count();
-  }
 }
 
 Result<> refill_sources(std::span<MergeSource> sources, std::size_t byte_count) {

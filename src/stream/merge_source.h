@@ -38,9 +38,6 @@ class MergeSource {
   [[nodiscard]] std::int64_t get_min_time_ns() const { return min_time_ns_; }
   /// Returns the longest run that starts at `begin_index`, and ends by `end_index`.
   [[nodiscard]] EventRun get_run(std::size_t begin_index, std::size_t end_index) const;
-  /// Returns the first index from `begin_index` on with a time above `time_ns`, or the count.
-  [[nodiscard]] std::size_t find_event_after(std::int64_t time_ns, std::size_t begin_index) const;
-  void prefetch_events(std::size_t end_index) const;
   /// Returns what the offsets of events with text refer to.
   [[nodiscard]] const std::string& get_text() const { return buffer_.text; }
 

@@ -9,6 +9,8 @@ namespace {
 
 // Value i is in lane i mod 4, so every lane shifts by the same amount.
 constexpr unsigned kWordBitCount = 64;
+/// Exceptions would save too little to repay the time.
+constexpr unsigned kMaxUnsampledWidth = 2;
 
 std::size_t count_rows(std::size_t count) { return (count + kLaneCount - 1) / kLaneCount; }
 
@@ -18,15 +20,6 @@ std::size_t get_packed_size(std::size_t count, unsigned width) {
 
 std::uint64_t make_low_mask(unsigned width) {
   return width == kWordBitCount ? UINT64_MAX : (std::uint64_t{1} << width) - 1;
-}
-
-CURLEW_SIMD_CLONES std::uint64_t combine_bits(const ColumnValues& column,
-                                                                     std::size_t count) {
-  std::uint64_t bits = 0;
-  for (std::size_t index = 0; index < count; ++index) {
-    bits |= column.values[index];
-  }
-  return bits;
 }
 
 /// Returns the width that takes the fewest bits for a sample of the values.
@@ -128,10 +121,10 @@ CURLEW_SIMD_CLONES std::size_t find_exceptions(const ColumnValues& column,
 
 }  // namespace
 
-void write_packed_column(ColumnValues& column, std::size_t count, ByteWriter& writer) {
+void write_packed_column(ColumnValues& column, std::size_t count, std::uint64_t all_bits, ByteWriter& writer) {
   std::fill(column.values.begin() + static_cast<std::ptrdiff_t>(count), column.values.end(), 0);
-  const auto max_width = static_cast<unsigned>(std::bit_width(combine_bits(column, count)));
-  const unsigned width = max_width == 0 ? 0 : choose_width(column, count, max_width);
+  const auto max_width = static_cast<unsigned>(std::bit_width(all_bits));
+  const unsigned width = max_width <= kMaxUnsampledWidth ? max_width : choose_width(column, count, max_width);
   std::array<std::uint16_t, ColumnValues::kMaxCount> indices;
   const std::size_t exception_count =
       width < max_width ? find_exceptions(column, count, width, indices.data()) : 0;

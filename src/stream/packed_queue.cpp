@@ -38,10 +38,16 @@ PackedEvents pack_prefix(std::span<const StampedEvent> events) {
                      earliest << PackedEvents::kEarliestShift |
                      latest << PackedEvents::kLatestShift;
   }
+  PackedEvents packed = make_packed_events();
+  packed.base = base;
   if (id_difference_bits == 0) {
-    return {base, first_id, id_step, false, {words.data(), words.data() + count}};
+    packed.first_id = first_id;
+    packed.id_step = id_step;
+    packed.words.assign(words.data(), words.data() + count);
+    return packed;
   }
-  PackedEvents packed{.base = base, .has_id_words = true, .words = std::vector<std::uint64_t>(2 * count)};
+  packed.has_id_words = true;
+  packed.words.resize(2 * count);
   for (std::size_t index = 0; index < count; ++index) {
     packed.words[2 * index] = words[index];
     packed.words[2 * index + 1] = events[index].payload;
@@ -51,7 +57,7 @@ PackedEvents pack_prefix(std::span<const StampedEvent> events) {
 
 }  // namespace
 
-std::size_t EventRun::count_events_until(std::int64_t max_time_ns) const {
+std::size_t EventRun::skip_events_until(std::int64_t max_time_ns) {
   const std::size_t size = get_event_size();
   // A StampedEvent starts with its time.
   const bool is_packed = size != sizeof(StampedEvent);
@@ -62,9 +68,16 @@ std::size_t EventRun::count_events_until(std::int64_t max_time_ns) const {
     return static_cast<std::int64_t>(base.time_ns + (word & mask)) <= max_time_ns;
   };
   std::size_t first = 0;
-  for (std::size_t count = get_count(); count > 0; count /= 2) {
-    first += is_included(first + count / 2) ? count - count / 2 : 0;
+  std::size_t count = 64;
+  const std::size_t total_count = get_count();
+  for (; first + count < total_count && is_included(first + count); count *= 2) {
+    first += count;
   }
+  for (count = std::min(count, total_count - first); count > 0; count /= 2) {
+    first += std::size_t{is_included(first + count / 2)} * (count - count / 2);
+  }
+  next += first * size;
+  next_id += first * id_step;
   return first;
 }
 

@@ -5,11 +5,16 @@
 
 #include "stamp_format/packed_events.h"
 #include "stream/event_batch.h"
+#include "stream/huge_page_pool.h"
 
 namespace curlew {
 
+[[nodiscard]] inline stamp_format::PackedEvents make_packed_events() {
+  return {.words = std::pmr::vector<std::uint64_t>(get_huge_page_pool())};
+}
+
 /// Consecutive events of one source that have the same representation.
-struct alignas(64) EventRun {
+struct EventRun {
   enum class Layout : std::uint8_t { kPacked, kPackedWithIds, kUnpacked, kUnpackedWithText };
 
   // Both point to words of PackedEvents, or to StampedEvent objects.
@@ -18,9 +23,7 @@ struct alignas(64) EventRun {
   stamp_format::PackedEvents::Base base;
   std::uint64_t next_id = 0;
   std::uint64_t id_step = 0;
-  std::uint32_t source_index = 0;
   Layout layout = Layout::kPacked;
-  bool is_last = true;  ///< Of those that its user needs from the source.
 
   [[nodiscard]] std::size_t get_event_size() const {
     return layout == Layout::kPacked          ? sizeof(std::uint64_t)
@@ -32,8 +35,9 @@ struct alignas(64) EventRun {
     // Each divisor is a constant.
     return layout == Layout::kPacked ? size / sizeof(std::uint64_t) : layout == Layout::kPackedWithIds ? size / (2 * sizeof(std::uint64_t)) : size / sizeof(StampedEvent);
   }
-  /// Returns the number of events with times up to `max_time_ns`.
-  [[nodiscard]] std::size_t count_events_until(std::int64_t max_time_ns) const;
+  /// Advances past the events with times up to `max_time_ns`, and returns their number. The cost is
+  /// logarithmic in that.
+  std::size_t skip_events_until(std::int64_t max_time_ns);
 };
 
 /// A FIFO queue of packed events in time order. Index 0 is its front.

@@ -10,37 +10,37 @@ namespace {
 
 /// Limits the room that the buffers need for one run.
 constexpr std::size_t kMaxRunCount = stamp_format::kMaxBlockEventCount;
+/// This many events are expanded at a time, in the first-level cache.
+constexpr std::size_t kExpandedCount = 256;
 
 }  // namespace
 
-void RangeSorter::start_at(std::span<const MergeSource> sources,
-                           std::span<const SourcePosition> starts) {
-  sources_ = sources;
-  runs_.resize(starts.size());
-  run_end_indices_.resize(starts.size());
-  for (std::size_t index = 0; index < starts.size(); ++index) {
-    runs_[index].source_index = starts[index].source_index;
-    run_end_indices_[index] = starts[index].event_index;
-    load_run(index, SIZE_MAX);
+void SourceCursor::load_run(const MergeSource& source, std::size_t max_end_index) {
+  max_end_index = std::min(max_end_index, source.get_settled_count());
+  run = end_index < max_end_index
+            ? source.get_run(end_index, std::min(max_end_index, end_index + kMaxRunCount))
+            : EventRun{};
+  end_index += run.get_count();
+  is_last_run = end_index == max_end_index;
+}
+
+void SourceCursor::skip_events(const MergeSource& source, const EventKey& key) {
+  const auto [time_ns, key_source_index, event_index] = key;
+  if (source_index == key_source_index) {
+    end_index = event_index + 1;
+    load_run(source);
+  } else if (source_index < key_source_index || time_ns != TimeSlice::kMinNs) {
+    const std::int64_t max_time_ns = source_index < key_source_index ? time_ns : time_ns - 1;
+    for (run.skip_events_until(max_time_ns); run.next == run.end && !is_last_run;) {
+      load_run(source);
+      run.skip_events_until(max_time_ns);
+    }
   }
 }
 
-void RangeSorter::load_run(std::size_t index, std::size_t end_index) {
-  EventRun& run = runs_[index];
-  const std::uint32_t source_index = run.source_index;
-  const MergeSource& source = sources_[source_index];
-  end_index = std::min(end_index, source.get_settled_count());
-  std::size_t& next_index = run_end_indices_[index];
-  run = next_index < end_index
-            ? source.get_run(next_index, std::min(end_index, next_index + kMaxRunCount))
-            : EventRun{};
-  next_index += run.get_count();
-  run.source_index = source_index;
-  run.is_last = next_index == end_index;
-}
-
 template <bool kHasIdWords>
-void RangeSorter::gather_packed_run(EventRun& run, std::int64_t max_time_ns) {
+void RangeSorter::gather_packed_run(SourceCursor& cursor, std::int64_t max_time_ns) {
+  EventRun& run = cursor.run;
   const stamp_format::PackedEvents::Base base = run.base;
   const TimeScale scale = scale_;
   const auto base_index = static_cast<std::uint32_t>(bases_.size());
@@ -63,7 +63,7 @@ void RangeSorter::gather_packed_run(EventRun& run, std::int64_t max_time_ns) {
   }
   if (index > first_index) {
     const std::uint64_t id_step = kHasIdWords ? 0 : run.id_step;
-    bases_.push_back({base, run.source_index | StampedEvent::kSynchronizedBit,
+    bases_.push_back({base, cursor.source_index | StampedEvent::kSynchronizedBit,
                       kHasIdWords ? 0 : run.next_id - first_index * id_step, id_step});
     run.next_id += (index - first_index) * id_step;
     run.next = reinterpret_cast<const std::byte*>(words);
@@ -71,7 +71,8 @@ void RangeSorter::gather_packed_run(EventRun& run, std::int64_t max_time_ns) {
   }
 }
 
-void RangeSorter::gather_unpacked_run(EventRun& run, std::int64_t max_time_ns) {
+void RangeSorter::gather_unpacked_run(SourceCursor& cursor, std::int64_t max_time_ns) {
+  EventRun& run = cursor.run;
   const auto* const first = reinterpret_cast<const StampedEvent*>(run.next);
   const auto* const end = reinterpret_cast<const StampedEvent*>(run.end);
   const StampedEvent* event = first;
@@ -86,28 +87,29 @@ void RangeSorter::gather_unpacked_run(EventRun& run, std::int64_t max_time_ns) {
     common_bits &= attributes;
     StampedEvent& copy = unpacked_events_.emplace_back(*event);
     copy.payload = event->payload + text_shift;
-    copy.set_attribute_bits(attributes | run.source_index);
+    copy.set_attribute_bits(attributes | cursor.source_index);
   }
   if (run.layout == EventRun::Layout::kUnpackedWithText && event != first) {
-    text_.append(sources_[run.source_index].get_text(), first->payload,
+    text_.append(sources_[cursor.source_index].get_text(), first->payload,
                  event[-1].payload + event[-1].text_size - first->payload);
   }
   has_unsynchronized_events_ |= (common_bits & StampedEvent::kSynchronizedBit) == 0;
   run.next = reinterpret_cast<const std::byte*>(event);
 }
 
-void RangeSorter::gather_run(EventRun& run, std::int64_t max_time_ns) {
-  if (const std::size_t size = gathered_count_ + kMaxRunCount + 128; size > keys_.size()) [[unlikely]] {
+void RangeSorter::gather_run(SourceCursor& cursor, std::int64_t max_time_ns) {
+  EventRun& run = cursor.run;
+  if (const std::size_t size = gathered_count_ + kMaxRunCount; size > keys_.size()) [[unlikely]] {
     gathered_events_.resize(size + kMaxRunCount);
     keys_.resize(gathered_events_.size());
     scratch_keys_.resize(gathered_events_.size());
   }
   if (run.layout == EventRun::Layout::kPacked) {
-    gather_packed_run<false>(run, max_time_ns);
+    gather_packed_run<false>(cursor, max_time_ns);
   } else if (run.layout == EventRun::Layout::kPackedWithIds) {
-    gather_packed_run<true>(run, max_time_ns);
+    gather_packed_run<true>(cursor, max_time_ns);
   } else if (run.next != run.end) {
-    gather_unpacked_run(run, max_time_ns);
+    gather_unpacked_run(cursor, max_time_ns);
   }
 }
 
@@ -116,15 +118,15 @@ void RangeSorter::gather_run(EventRun& run, std::int64_t max_time_ns) {
   static const std::size_t kPrefetchDistance = getenv("PD") ? atoi(getenv("PD")) : 6;
   for (std::size_t index = first_index; index < end_index; ++index) {
     if (index + kPrefetchDistance < end_index) {
-      const EventRun& later = runs_[index + kPrefetchDistance];
+      const EventRun& later = cursors_[index + kPrefetchDistance].run;
       prefetch_range(std::span(later.next, std::min<std::size_t>(prefetch_count_ * later.get_event_size(),
                                                                  later.end - later.next)));
     }
-    EventRun& run = runs_[index];
-    gather_run(run, max_time_ns);
-    while (run.next == run.end && !run.is_last) [[unlikely]] {
-      load_run(index, SIZE_MAX);
-      gather_run(run, max_time_ns);
+    SourceCursor& cursor = cursors_[index];
+    gather_run(cursor, max_time_ns);
+    while (cursor.run.next == cursor.run.end && !cursor.is_last_run) [[unlikely]] {
+      cursor.load_run(sources_[cursor.source_index]);
+      gather_run(cursor, max_time_ns);
     }
   }
 }
@@ -140,21 +142,22 @@ void RangeSorter::sort_range(std::int64_t min_time_ns, const EventKey& last_key,
   text_.clear();
   has_unsynchronized_events_ = false;
   scale_ = TimeScale(min_time_ns, last_ns, expected_count);
-  prefetch_count_ = std::min(expected_count * 5 / 4 / runs_.size() + 8, kMaxPrefetchCount);
+  prefetch_count_ = std::min(expected_count * 5 / 4 / cursors_.size() + 8, kMaxPrefetchCount);
 
   // At `last_ns`, the range has all events of the sources before the last key's, and none after.
   const std::size_t last_run =
-      std::ranges::lower_bound(runs_, last_source_index, {}, &EventRun::source_index) -
-      runs_.begin();
+      std::ranges::lower_bound(cursors_, last_source_index, {}, &SourceCursor::source_index) -
+      cursors_.begin();
   gather_events(0, last_run, last_ns);
-  run_end_indices_[last_run] = get_position(last_run).event_index;
+  SourceCursor& cursor = cursors_[last_run];
+  cursor.end_index = cursor.get_event_index();
   do {
-    load_run(last_run, last_event_index + 1);
-    gather_run(runs_[last_run], last_ns);
-  } while (!runs_[last_run].is_last);
-  load_run(last_run, SIZE_MAX);
+    cursor.load_run(sources_[last_source_index], last_event_index + 1);
+    gather_run(cursor, last_ns);
+  } while (!cursor.is_last_run);
+  cursor.load_run(sources_[last_source_index]);
   if (last_ns != TimeSlice::kMinNs) {
-    gather_events(last_run + 1, runs_.size(), last_ns - 1);
+    gather_events(last_run + 1, cursors_.size(), last_ns - 1);
   }
 
   sorted_keys_ = sort_keys(std::span(keys_).first(gathered_count_),
@@ -167,32 +170,41 @@ void RangeSorter::sort_range(std::int64_t min_time_ns, const EventKey& last_key,
                            });
 }
 
-EventBatch RangeSorter::take_batch(std::size_t max_count) {
+void RangeSorter::expand_events(const SortKey* keys, std::span<StampedEvent> events) const {
   using stamp_format::PackedEvents;
   static_assert(PackedEvents::kUncertainBit << 1 == StampedEvent::kUncertainBit);
-  static const std::size_t kPrefetchDistance = getenv("TD") ? atoi(getenv("TD")) : 32;
-  const std::size_t count = text_.empty() ? std::min(max_count, sorted_keys_.size()) : sorted_keys_.size();
-  EventBatch batch{std::vector<StampedEvent>(count), text_, has_unsynchronized_events_};
-  const GatheredEvent* const gathered = gathered_events_.data();
+  // Each loop has one cache miss for each event, and nothing that waits for it, so the misses overlap.
+  std::array<GatheredEvent, kExpandedCount> gathered;
+  for (std::size_t index = 0; index < events.size(); ++index) {
+    gathered[index] = gathered_events_[get_event_index(keys[index])];
+  }
   const RunBase* const bases = bases_.data();
   const std::uint64_t* const event_ids = event_ids_.data();
-  // The buffers have a run's room after the last key, with indices of earlier ranges or zeros.
-  const SortKey* key = sorted_keys_.data();
-  const std::size_t distance = kPrefetchDistance;
-  for (StampedEvent& event : batch.events) {
-    __builtin_prefetch(gathered + get_event_index(key[distance]));
-    const std::uint32_t index = get_event_index(*key++);
+  for (std::size_t index = 0; index < events.size(); ++index) {
     const auto [word, base_index, extra_index] = gathered[index];
+    StampedEvent& event = events[index];
     if (base_index == kUnpacked) {
       event = unpacked_events_[extra_index];
       continue;
     }
     const RunBase run = bases[base_index];
     event.stamp = run.base.get_stamp(word);
-    event.payload = run.first_id + index * run.id_step + event_ids[extra_index];
+    event.payload = run.first_id + get_event_index(keys[index]) * run.id_step + event_ids[extra_index];
     event.set_attribute_bits(run.attributes | (word & PackedEvents::kUncertainBit) << 1);
   }
-  sorted_keys_ = sorted_keys_.subspan(count);
+}
+
+EventBatch RangeSorter::take_batch(std::size_t max_count) {
+  const std::size_t count = text_.empty() ? std::min(max_count, sorted_keys_.size()) : sorted_keys_.size();
+  EventBatch batch{.text = text_, .may_have_unsynchronized_events = has_unsynchronized_events_};
+  batch.events.reserve(count);
+  std::array<StampedEvent, kExpandedCount> buffer;
+  while (batch.events.size() < count) {
+    const auto events = std::span(buffer).first(std::min(buffer.size(), count - batch.events.size()));
+    expand_events(sorted_keys_.data(), events);
+    batch.events.insert(batch.events.end(), events.begin(), events.end());
+    sorted_keys_ = sorted_keys_.subspan(events.size());
+  }
   return batch;
 }
 

@@ -14,9 +14,18 @@ namespace curlew {
 using EventKey = std::tuple<std::int64_t, std::uint32_t, std::size_t>;
 
 /// A position in a source's settled events.
-struct SourcePosition {
+struct SourceCursor {
+  /// Continues with the run after `run`, which ends by `max_end_index`.
+  void load_run(const MergeSource& source, std::size_t max_end_index = SIZE_MAX);
+  /// Advances to the first event whose key is above `key`.
+  void skip_events(const MergeSource& source, const EventKey& key);
+
+  [[nodiscard]] std::size_t get_event_index() const { return end_index - run.get_count(); }
+
+  EventRun run;
+  std::size_t end_index = 0;  ///< Of `run`.
   std::uint32_t source_index = 0;
-  std::size_t event_index = 0;
+  bool is_last_run = true;
 };
 
 /// Merges the settled events of some sources, one range of keys after the other.
@@ -25,8 +34,12 @@ struct SourcePosition {
 /// are copied once, in 16 bytes each, and become StampedEvent objects only as they leave.
 class RangeSorter {
  public:
-  /// `starts` are sorted by source index. Keeps the reference to `sources`.
-  void start_at(std::span<const MergeSource> sources, std::span<const SourcePosition> starts);
+  /// Keeps the reference to `sources`. The caller then sets the cursors, in the sources' order.
+  void set_sources(std::span<const MergeSource> sources, std::size_t cursor_count) {
+    sources_ = sources;
+    cursors_.resize(cursor_count);
+  }
+  [[nodiscard]] SourceCursor& get_cursor(std::size_t index) { return cursors_[index]; }
 
   /// Sorts the next events, up to and including `last_key`, which is the key of one of them. None
   /// is before `min_time_ns`. `expected_count` only affects the speed.
@@ -35,11 +48,6 @@ class RangeSorter {
   [[nodiscard]] bool has_sorted_events() const { return !sorted_keys_.empty(); }
   /// Returns the next `max_count` events of that range, or all of them if one has text.
   [[nodiscard]] EventBatch take_batch(std::size_t max_count);
-
-  /// Returns the position after the sorted events, for the element `index` of `starts`.
-  [[nodiscard]] SourcePosition get_position(std::size_t index) const {
-    return {runs_[index].source_index, run_end_indices_[index] - runs_[index].get_count()};
-  }
 
  private:
   static constexpr std::uint32_t kUnpacked = UINT32_MAX;
@@ -59,19 +67,17 @@ class RangeSorter {
     std::uint64_t id_step;
   };
 
-  /// Replaces the run `index` by the next one of its source, which ends by `end_index`.
-  void load_run(std::size_t index, std::size_t end_index);
-  /// Takes the events with times up to `max_time_ns` from the runs in [first_index, end_index).
+  /// Takes the events with times up to `max_time_ns` from the cursors in [first_index, end_index).
   void gather_events(std::size_t first_index, std::size_t end_index, std::int64_t max_time_ns);
   // These do so for one run.
-  void gather_run(EventRun& run, std::int64_t max_time_ns);
+  void gather_run(SourceCursor& cursor, std::int64_t max_time_ns);
   template <bool kHasIdWords>
-  void gather_packed_run(EventRun& run, std::int64_t max_time_ns);
-  void gather_unpacked_run(EventRun& run, std::int64_t max_time_ns);
+  void gather_packed_run(SourceCursor& cursor, std::int64_t max_time_ns);
+  void gather_unpacked_run(SourceCursor& cursor, std::int64_t max_time_ns);
+  void expand_events(const SortKey* keys, std::span<StampedEvent> events) const;
 
   std::span<const MergeSource> sources_;
-  std::vector<EventRun> runs_;
-  std::vector<std::size_t> run_end_indices_;
+  std::vector<SourceCursor> cursors_;
 
   // Of the current range. The first three vectors only grow, and use `gathered_count_` elements.
   std::vector<GatheredEvent> gathered_events_;

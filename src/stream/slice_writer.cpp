@@ -54,39 +54,44 @@ CURLEW_SIMD_CLONES void split_into_columns(std::span<const StampedEvent> events,
   }
 }
 
-/// Turns the result of split_into_columns() into the stored values, and counts the events.
-CURLEW_SIMD_CLONES void convert_columns(slice_format::ChunkColumns& columns, std::size_t count,
-                                        std::int64_t previous_ns, SliceTotals& totals) {
+/// Turns the result of split_into_columns() into the stored values, and counts the events. Returns
+/// the bitwise OR of each column.
+CURLEW_SIMD_CLONES std::array<std::uint64_t, slice_format::kColumnCount> convert_columns(
+    slice_format::ChunkColumns& columns, std::size_t count, std::int64_t previous_ns,
+    SliceTotals& totals) {
   using namespace slice_format;
+  std::array<std::uint64_t, kColumnCount> bits{};
   auto& statuses = columns[kStatus].values;
-  columns[kTime].values[0] = statuses[0] - previous_ns;
+  bits[kTime] = columns[kTime].values[0] = statuses[0] - previous_ns;
   for (std::size_t index = 1; index < count; ++index) {
-    columns[kTime].values[index] = statuses[index] - statuses[index - 1];
+    bits[kTime] |= columns[kTime].values[index] = statuses[index] - statuses[index - 1];
   }
-  std::uint64_t common_bits = UINT64_MAX;
-  std::uint64_t certain_count = 0;
+  constexpr std::uint64_t kUsualBits = StampedEvent::kSynchronizedBit | StampedEvent::kUncertainBit;
   for (std::size_t index = 0; index < count; ++index) {
     const std::uint64_t attributes = columns[kFile].values[index];
-    common_bits &= attributes;
-    certain_count += statuses[index] = ~attributes / StampedEvent::kUncertainBit & kCertainStatus;
+    bits[kFile] |= columns[kFile].values[index] = attributes & UINT32_MAX;
+    // For a synchronized event, this is its status.
+    bits[kStatus] |= statuses[index] = (attributes ^ kUsualBits) / StampedEvent::kUncertainBit;
     for (const Column column : {kEarliest, kLatest, kEventId}) {
-      columns[column].values[index] = encode_zigzag(columns[column].values[index]);
+      bits[column] |= columns[column].values[index] = encode_zigzag(columns[column].values[index]);
     }
-  }
-  for (std::size_t index = 0; (common_bits & StampedEvent::kSynchronizedBit) == 0 && index < count; ++index) {
-    StampedEvent event{};
-    event.set_attribute_bits(columns[kFile].values[index]);
-    if (!event.is_synchronized) {
-      statuses[index] = kFirstUnsynchronizedStatus + static_cast<std::uint64_t>(event.estimate_kind);
-      ++totals.unsynchronized_count;
-      totals.estimated_count += event.has_own_time() ? 1 : 0;
-    }
-  }
-  for (std::size_t index = 0; index < count; ++index) {
-    columns[kFile].values[index] &= UINT32_MAX;
   }
   totals.event_count += count;
-  totals.uncertain_count += count - certain_count;
+  totals.uncertain_count += count;
+  if (std::exchange(bits[kStatus], 0) != kUncertainStatus) {
+    for (std::uint64_t& status : std::span(statuses).first(count)) {
+      if (status > kCertainStatus) {
+        StampedEvent event{};
+        event.set_attribute_bits(status * StampedEvent::kUncertainBit ^ kUsualBits);
+        status = kFirstUnsynchronizedStatus + static_cast<std::uint64_t>(event.estimate_kind);
+        ++totals.unsynchronized_count;
+        totals.estimated_count += event.has_own_time() ? 1 : 0;
+      }
+      totals.uncertain_count -= status == kCertainStatus ? 1 : 0;
+      bits[kStatus] |= status;
+    }
+  }
+  return bits;
 }
 
 }  // namespace
@@ -107,10 +112,10 @@ void SliceWriter::append_to_chunk(std::span<const StampedEvent> events) {
 }
 
 void SliceWriter::finish_chunk() {
-  convert_columns(*columns_, chunk_event_count_, chunk_start_ns_, totals_);
+  const auto bits = convert_columns(*columns_, chunk_event_count_, chunk_start_ns_, totals_);
   ByteWriter writer(segment_bytes_);
-  for (ColumnValues& column : *columns_) {
-    write_packed_column(column, chunk_event_count_, writer);
+  for (std::size_t column = 0; column < bits.size(); ++column) {
+    write_packed_column((*columns_)[column], chunk_event_count_, bits[column], writer);
   }
   chunk_event_count_ = 0;
 }

@@ -1,5 +1,7 @@
 #include "stream/stamp_reader.h"
 
+#include "stream/packed_queue.h"
+
 namespace curlew {
 
 void StampReader::append_unsynchronized(EventBatch& batch, const Stamp& estimate,
@@ -36,7 +38,7 @@ std::optional<stamp_format::PackedEvents> StampReader::read_packed_events() {
   if (refiner_ || options_.salvages || summary_.reordered_count > 0 || get_declared_disorder_ns() != 0) {
     return std::nullopt;
   }
-  stamp_format::PackedEvents events;
+  stamp_format::PackedEvents events = make_packed_events();
   const auto summary = decode_packed_events(events);
   if (!summary) {
     return std::nullopt;
