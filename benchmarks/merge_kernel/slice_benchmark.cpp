@@ -162,7 +162,8 @@ Result<int> time_slices(const Workload& workload, const std::vector<SliceInput>&
     return totals.event_count;
   });
   const auto event_count = static_cast<double>(totals.event_count);
-  fmt::print("{:.2f} bytes, {:.1f}% uncertain\n", static_cast<double>(slices[1].size()) / event_count,
+  fmt::print("{:.2f} bytes, {:.1f}% uncertain\n",
+             static_cast<double>(slices[1].size()) / event_count,
              100 * static_cast<double>(totals.uncertain_count) / event_count);
   for (reader.seek_time(kStartNs); reader.read_batch(batch).value();) {
     checker.check_events(batch.events);
@@ -239,6 +240,6 @@ void define_slice_benchmark(Command& program) {
 
 int main(int argc, char** argv) {
   return curlew::run_program("slice_benchmark",
-                             "Times the merge of one slice in memory, and checks every event.", argc,
-                             argv, curlew::define_slice_benchmark);
+                             "Times the merge of one slice in memory, and checks every event.",
+                             argc, argv, curlew::define_slice_benchmark);
 }

@@ -19,7 +19,8 @@ CURLEW_SIMD_CLONES void unpack_plane(const std::uint8_t* __restrict packed, std:
   }
 }
 
-CURLEW_SIMD_CLONES void interleave_bytes(const Planes planes, std::size_t count, std::uint8_t* __restrict bytes) {
+CURLEW_SIMD_CLONES void interleave_bytes(const Planes planes, std::size_t count,
+                                         std::uint8_t* __restrict bytes) {
   for (std::size_t index = 0; index < count; ++index) {
     for (std::size_t plane = 0; plane < kMaxPlaneCount; ++plane) {
       bytes[index * kMaxPlaneCount + plane] = planes[plane][index];
@@ -34,7 +35,8 @@ Planes Column::list_planes(std::size_t first_index, std::size_t count, PlaneBuff
   planes.fill(kZeroPlane.data());
   if (header.bit_count == kPackedBitCount) {
     const std::size_t skipped_count = first_index % kValuesPerPackedByte;
-    unpack_plane(bytes + first_index / kValuesPerPackedByte, header.get_plane_size(skipped_count + count), buffer.data());
+    unpack_plane(bytes + first_index / kValuesPerPackedByte,
+                 header.get_plane_size(skipped_count + count), buffer.data());
     planes[0] = buffer.data() + skipped_count;
     return planes;
   }

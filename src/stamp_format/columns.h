@@ -38,7 +38,8 @@ using PlaneBuffer = std::array<std::uint8_t, kMaxBlockEventCount + 2 * kValuesPe
 struct Column {
   /// Returns the bytes of `count` differences from `first_index` on. A plane that the column lacks
   /// has zeros. The result can refer to `buffer`.
-  [[nodiscard]] Planes list_planes(std::size_t first_index, std::size_t count, PlaneBuffer& buffer) const;
+  [[nodiscard]] Planes list_planes(std::size_t first_index, std::size_t count,
+                                   PlaneBuffer& buffer) const;
 
   ColumnHeader header;
   const std::uint8_t* bytes;

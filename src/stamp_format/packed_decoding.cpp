@@ -6,7 +6,8 @@
 
 // The differences of the time and of both distances share a word, in the layout of PackedEvents, so
 // one addition decodes an event. A field that overflowed would corrupt its neighbor. None did if
-// every difference is under a quarter of the field's range, and no sum comes that close to its ends.
+// every difference is under a quarter of the field's range, and no sum comes that close to its
+// ends.
 
 namespace curlew::stamp_format {
 namespace {
@@ -52,16 +53,20 @@ void accumulate_words(std::uint64_t first, std::uint64_t step, std::span<std::ui
 std::optional<std::uint64_t> check_distances(const ColumnHeader& header, std::size_t field,
                                              const FieldRanges& deltas, const FieldRanges& sums) {
   const auto min_delta = static_cast<std::int64_t>(header.min_delta);
-  const bool is_valid = min_delta > -kQuarterRange && min_delta < kQuarterRange - deltas.maxima[field] &&
-                        sums.minima[field] >= kQuarterRange && sums.maxima[field] < 3 * kQuarterRange &&
-                        header.first_value <= kMaxSynchronizedDistanceNs &&
-                        header.first_value + sums.minima[field] >= PackedEvents::kInitialOffset;
-  return is_valid ? std::optional{header.first_value + sums.maxima[field] - PackedEvents::kInitialOffset} : std::nullopt;
+  const bool is_valid =
+      min_delta > -kQuarterRange && min_delta < kQuarterRange - deltas.maxima[field] &&
+      sums.minima[field] >= kQuarterRange && sums.maxima[field] < 3 * kQuarterRange &&
+      header.first_value <= kMaxSynchronizedDistanceNs &&
+      header.first_value + sums.minima[field] >= PackedEvents::kInitialOffset;
+  return is_valid
+             ? std::optional{header.first_value + sums.maxima[field] - PackedEvents::kInitialOffset}
+             : std::nullopt;
 }
 
 }  // namespace
 
-std::optional<DecodedSummary> PayloadDecoder::decode_packed(OpenBlock& block, std::int64_t min_time_ns,
+std::optional<DecodedSummary> PayloadDecoder::decode_packed(OpenBlock& block,
+                                                            std::int64_t min_time_ns,
                                                             PackedEvents& events) {
   constexpr std::int64_t kMaxTimeNs = std::int64_t{1} << 62;  // No end of an interval overflows.
   const BlockHeader& header = block.header_;
@@ -75,8 +80,9 @@ std::optional<DecodedSummary> PayloadDecoder::decode_packed(OpenBlock& block, st
   const auto first_ns = static_cast<std::int64_t>(times.header.first_value);
   if ((kinds.header.first_value | kinds.header.min_delta | kinds.header.bit_count) != 0 ||
       times.header.bit_count > 32 || times.header.min_delta >= kQuarterRange << 16 ||
-      earliest.header.bit_count > 16 || latest.header.bit_count > 16 || first_ns != header.min_time_ns ||
-      first_ns < std::max(min_time_ns, -kMaxTimeNs) || first_ns > kMaxTimeNs) {
+      earliest.header.bit_count > 16 || latest.header.bit_count > 16 ||
+      first_ns != header.min_time_ns || first_ns < std::max(min_time_ns, -kMaxTimeNs) ||
+      first_ns > kMaxTimeNs) {
     return std::nullopt;
   }
 
@@ -86,23 +92,26 @@ std::optional<DecodedSummary> PayloadDecoder::decode_packed(OpenBlock& block, st
   const Planes latest_planes = latest.list_planes(0, count - 1, buffers[2]);
   std::uint64_t* const words = values_.data();
   words[0] = 0;
-  interleave_planes({time_planes[0], time_planes[1], time_planes[2], time_planes[3], earliest_planes[0],
-                     earliest_planes[1], latest_planes[0], latest_planes[1]},
+  interleave_planes({time_planes[0], time_planes[1], time_planes[2], time_planes[3],
+                     earliest_planes[0], earliest_planes[1], latest_planes[0], latest_planes[1]},
                     count - 1, words + 1);
   const FieldRanges deltas = measure_fields(words, count);
   words[0] = PackedEvents::kInitialOffset << PackedEvents::kEarliestShift |
              PackedEvents::kInitialOffset << PackedEvents::kLatestShift;
   accumulate_words(words[0],
-                   times.header.min_delta + (earliest.header.min_delta << PackedEvents::kEarliestShift) +
+                   times.header.min_delta +
+                       (earliest.header.min_delta << PackedEvents::kEarliestShift) +
                        (latest.header.min_delta << PackedEvents::kLatestShift),
                    {words + 1, count - 1});
   const FieldRanges sums = measure_fields(words, count);
   const auto max_earliest_ns = check_distances(earliest.header, 2, deltas, sums);
   const auto max_latest_ns = check_distances(latest.header, 3, deltas, sums);
-  events.base = {times.header.first_value, earliest.header.first_value - PackedEvents::kInitialOffset,
+  events.base = {times.header.first_value,
+                 earliest.header.first_value - PackedEvents::kInitialOffset,
                  latest.header.first_value - PackedEvents::kInitialOffset};
-  if (deltas.maxima[1] >= kQuarterRange || sums.maxima[1] >= 2 * kQuarterRange || !max_earliest_ns ||
-      !max_latest_ns || std::max(*max_earliest_ns, *max_latest_ns) > header.totals.max_distance_ns ||
+  if (deltas.maxima[1] >= kQuarterRange || sums.maxima[1] >= 2 * kQuarterRange ||
+      !max_earliest_ns || !max_latest_ns ||
+      std::max(*max_earliest_ns, *max_latest_ns) > header.totals.max_distance_ns ||
       events.base.get_time_ns(words[count - 1]) > header.totals.max_time_ns) {
     return std::nullopt;
   }

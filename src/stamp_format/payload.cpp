@@ -89,11 +89,11 @@ CURLEW_SIMD_CLONES void decode_deltas(const Column& column, std::size_t first_in
 
 using ColumnDeltas = std::array<std::uint64_t*, kColumnCount>;
 
-/// Adds up the differences, from `last_values` on, and writes every member of `events` but the kind.
-/// The summary assumes that all are synchronized, and is false if that needs a closer look.
-CURLEW_SIMD_CLONES DecodedSummary assemble_events(const ColumnDeltas& deltas,
-                                                  std::array<std::uint64_t, kColumnCount>& last_values,
-                                                  std::span<RecordedEvent> events) {
+/// Adds up the differences, from `last_values` on, and writes every member of `events` but the
+/// kind. The summary assumes that all are synchronized, and is false if that needs a closer look.
+CURLEW_SIMD_CLONES DecodedSummary
+assemble_events(const ColumnDeltas& deltas, std::array<std::uint64_t, kColumnCount>& last_values,
+                std::span<RecordedEvent> events) {
   static_assert(offsetof(RecordedEvent, event_id) == 3 * sizeof(std::uint64_t));
   using Halves [[gnu::vector_size(sizeof(Lanes))]] = std::uint32_t;
   // The lanes are the time, the two distances and the identifier.
@@ -102,14 +102,15 @@ CURLEW_SIMD_CLONES DecodedSummary assemble_events(const ColumnDeltas& deltas,
   Halves maxima{};
   const auto [kinds, times, earliest_distances, latest_distances, event_ids] = deltas;
   const std::size_t count = events.size();
-  visit_rows({times, earliest_distances, latest_distances, event_ids}, count,
-             [&](const Lanes& differences, std::size_t index) __attribute__((always_inline)) {
-               values += differences;
-               const auto halves = reinterpret_cast<Halves>(values);
-               maxima = halves > maxima ? halves : maxima;
-               store_stamp(__builtin_shufflevector(values, values, 0, 0, 0, 0), values, &events[index]);
-               events[index].kind = EventKind::kSynchronized;
-             });
+  visit_rows(
+      {times, earliest_distances, latest_distances, event_ids},
+      count, [&](const Lanes& differences, std::size_t index) __attribute__((always_inline)) {
+        values += differences;
+        const auto halves = reinterpret_cast<Halves>(values);
+        maxima = halves > maxima ? halves : maxima;
+        store_stamp(__builtin_shufflevector(values, values, 0, 0, 0, 0), values, &events[index]);
+        events[index].kind = EventKind::kSynchronized;
+      });
   store_lanes(values, &last_values[1]);
   std::uint64_t kind_bits = last_values[0] | kinds[0];
   std::uint64_t gap_bits = 0;
@@ -128,8 +129,8 @@ CURLEW_SIMD_CLONES DecodedSummary assemble_events(const ColumnDeltas& deltas,
 
 /// Sets the kind of each event, from `kind` on. Returns false if one is invalid or outside the
 /// limits of `totals`. Extends `time_range_ns` by the events' times.
-bool check_events(const FileTotals totals, const std::uint64_t* kind_deltas, std::uint64_t& last_kind,
-                  std::span<RecordedEvent> events,
+bool check_events(const FileTotals totals, const std::uint64_t* kind_deltas,
+                  std::uint64_t& last_kind, std::span<RecordedEvent> events,
                   std::pair<std::int64_t&, std::int64_t&> time_range_ns) {
   std::int64_t min_time_ns = time_range_ns.first;
   std::int64_t max_time_ns = time_range_ns.second;

@@ -70,7 +70,8 @@ class PayloadDecoder {
 
   /// Decodes the whole of an unread `block` into `events`. Returns std::nullopt, and leaves `block`
   /// to decode_next(), if it has no packed form, is invalid, or starts before `min_time_ns`.
-  [[nodiscard]] std::optional<DecodedSummary> decode_packed(OpenBlock& block, std::int64_t min_time_ns,
+  [[nodiscard]] std::optional<DecodedSummary> decode_packed(OpenBlock& block,
+                                                            std::int64_t min_time_ns,
                                                             PackedEvents& events);
 
  private:

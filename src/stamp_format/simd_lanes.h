@@ -45,8 +45,9 @@ typedef Lanes UnalignedLanes __attribute__((aligned(1), may_alias));  // NOLINT(
 }
 
 /// Calls `visit_row` with element i of the four `columns`, for each i below `count`.
-[[gnu::always_inline]] inline void visit_rows(const std::array<const std::uint64_t*, kLaneCount> columns,
-                                              std::size_t count, auto&& visit_row) {
+[[gnu::always_inline]] inline void visit_rows(
+    const std::array<const std::uint64_t*, kLaneCount> columns, std::size_t count,
+    auto&& visit_row) {
   std::size_t index = 0;
   for (; index + kLaneCount <= count; index += kLaneCount) {
     Lanes first;
@@ -69,9 +70,10 @@ typedef Lanes UnalignedLanes __attribute__((aligned(1), may_alias));  // NOLINT(
   }
 }
 
-/// Stores a time, its interval's two ends and an identifier. Every lane of `times` has the time, and
-/// lanes 1 to 3 of `values` have the distances to the ends and the identifier.
-[[gnu::always_inline]] inline void store_stamp(const Lanes& times, const Lanes& values, void* output) {
+/// Stores a time, its interval's two ends and an identifier. Every lane of `times` has the time,
+/// and lanes 1 to 3 of `values` have the distances to the ends and the identifier.
+[[gnu::always_inline]] inline void store_stamp(const Lanes& times, const Lanes& values,
+                                               void* output) {
   const Lanes signs{0, UINT64_MAX, 0, 0};
   const Lanes offsets = (__builtin_shufflevector(Lanes{}, values, 0, 5, 6, 7) ^ signs) - signs;
   store_lanes(offsets + __builtin_shufflevector(times, Lanes{}, 0, 1, 2, 7), output);

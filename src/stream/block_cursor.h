@@ -34,7 +34,9 @@ class BlockCursor {
   /// next call.
   [[nodiscard]] Result<std::span<const stamp_format::RecordedEvent>> decode_events(
       std::size_t max_count = stamp_format::kMaxBlockEventCount);
-  [[nodiscard]] const stamp_format::DecodedSummary& get_decoded_summary() const { return open_block_.get_decoded_summary(); }
+  [[nodiscard]] const stamp_format::DecodedSummary& get_decoded_summary() const {
+    return open_block_.get_decoded_summary();
+  }
   /// As PayloadDecoder::decode_packed(), for that block.
   [[nodiscard]] std::optional<stamp_format::DecodedSummary> decode_packed_events(
       std::int64_t min_time_ns, stamp_format::PackedEvents& events);

@@ -59,8 +59,10 @@ class BlockRangeReader final : public BlockStampReader {
   }
 
  private:
-  std::optional<stamp_format::DecodedSummary> decode_packed_events(stamp_format::PackedEvents& events) override {
-    if ((earlier_events_ && !earlier_events_->is_empty()) || get_declared_bound_ns() > kMaxBoundNs) {
+  std::optional<stamp_format::DecodedSummary> decode_packed_events(
+      stamp_format::PackedEvents& events) override {
+    if ((earlier_events_ && !earlier_events_->is_empty()) ||
+        get_declared_bound_ns() > kMaxBoundNs) {
       return std::nullopt;
     }
     return BlockStampReader::decode_packed_events(events);

@@ -183,7 +183,8 @@ Result<bool> BlockStampReader::read_events(EventBatch& batch, std::size_t byte_c
                             (byte_count - batch.get_byte_count() - 1) / sizeof(StampedEvent) + 1)
             : open_next_block();
     if (has_more == true) {
-      if (!cursor_.has_unread_events() && batch.events.size() > previous_count && totals_.max_disorder_ns == 0) {
+      if (!cursor_.has_unread_events() && batch.events.size() > previous_count &&
+          totals_.max_disorder_ns == 0) {
         break;  // The next block may have a packed form.
       }
       continue;

@@ -44,7 +44,8 @@ class BlockStampReader : public StampReader {
   [[nodiscard]] bool has_ordered_overlaps() const override { return get_summary().page_id != 0; }
 
  protected:
-  std::optional<stamp_format::DecodedSummary> decode_packed_events(stamp_format::PackedEvents& events) override;
+  std::optional<stamp_format::DecodedSummary> decode_packed_events(
+      stamp_format::PackedEvents& events) override;
   /// `totals` describe the whole file. Also puts the host and the clock in the summary.
   void set_totals(const stamp_format::FileTotals& totals);
   /// The file's totals omit the events without an estimate, so their effect on them is measured.
@@ -77,7 +78,7 @@ class BlockStampReader : public StampReader {
   BlockCursor cursor_;
   stamp_format::FileHeader header_;
   std::size_t event_id_column_;
-  stamp_format::FileTotals totals_;  ///< Of the whole file.
+  stamp_format::FileTotals totals_;             ///< Of the whole file.
   std::optional<Result<bool>> unreported_end_;  ///< What decode_packed_events() met.
   bool has_end_record_ = false;
   stamp_format::ReferencePoint reference_;

@@ -28,8 +28,8 @@ struct StampedEvent {
   Stamp stamp;
   /// The event identifier, or if `text_size` is not 0, an offset into EventBatch::text.
   std::uint64_t payload;
-  /// 0 in a reader's batch. Until OverlapMarker releases the event, a packet's interface index times
-  /// kMaxSourceCount is added, because a file's order holds only within one interface.
+  /// 0 in a reader's batch. Until OverlapMarker releases the event, a packet's interface index
+  /// times kMaxSourceCount is added, because a file's order holds only within one interface.
   std::uint32_t source_index;
   /// The event may be out of true order with another one.
   bool is_uncertain : 1;

@@ -17,7 +17,8 @@ class HugePageResource final : public std::pmr::memory_resource {
   }
 
   void* do_allocate(std::size_t size, std::size_t alignment) override {
-    void* const memory = std::pmr::new_delete_resource()->allocate(size, get_alignment(size, alignment));
+    void* const memory =
+        std::pmr::new_delete_resource()->allocate(size, get_alignment(size, alignment));
     if (size >= kHugePageSize) {
       ::madvise(memory, size / kHugePageSize * kHugePageSize, MADV_HUGEPAGE);  // Only a hint.
     }
@@ -48,7 +49,8 @@ class SharedPool final : public std::pmr::memory_resource {
   std::mutex mutex_;
   HugePageResource upstream_;
   std::pmr::unsynchronized_pool_resource pool_{
-      {.max_blocks_per_chunk = 1024, .largest_required_pool_block = std::size_t{64} << 10}, &upstream_};
+      {.max_blocks_per_chunk = 1024, .largest_required_pool_block = std::size_t{64} << 10},
+      &upstream_};
 };
 
 }  // namespace

@@ -13,14 +13,14 @@ namespace {
 
 // A range should repay its visit to each source, and otherwise be small enough for a core's cache.
 // journal/merge-kernel.md has the measurements.
-const std::size_t kEventsPerVisit = getenv("EPR") ? atoi(getenv("EPR")) : 16;
+constexpr std::size_t kEventsPerVisit = 16;
 constexpr std::size_t kTextEventsPerVisit = 5;
 constexpr std::size_t kMinRangeSize = 8192;
 constexpr std::size_t kMaxRangeSize = 262'144;
 constexpr std::size_t kSampleStride = 1024;
 /// Each task costs a further visit to each source.
-const std::size_t kMaxTaskCount = getenv("TASKS") ? atoi(getenv("TASKS")) : 8;
-const std::size_t kSerialBatchSize = getenv("SB") ? atoi(getenv("SB")) : 2048;
+constexpr std::size_t kMaxTaskCount = 8;
+constexpr std::size_t kSerialBatchSize = 2048;
 constexpr std::size_t kParallelBatchSize = 16'384;
 
 /// Returns the key of the last event that no unread one can precede, if there is any.
@@ -51,7 +51,8 @@ void MergeRound::start_round(std::span<MergeSource> sources) {
   min_time_ns_ = TimeSlice::kMaxNs;
   for (std::uint32_t index = 0; index < sources.size(); ++index) {
     if (const MergeSource& source = sources[index];
-        source.get_settled_count() > 0 && EventKey{source.get_min_time_ns(), index, 0} <= *horizon) {
+        source.get_settled_count() > 0 &&
+        EventKey{source.get_min_time_ns(), index, 0} <= *horizon) {
       source_indices_.push_back(index);
       min_time_ns_ = std::min(min_time_ns_, source.get_min_time_ns());
     }
@@ -70,8 +71,10 @@ void MergeRound::split_into_ranges(const EventKey& last_key) {
     const MergeSource& source = sources_[source_index];
     has_text |= !source.get_text().empty();
     // A random step keeps equally long sources from all being sampled at the same index.
-    for (; next_index < source.get_settled_count(); next_index += 1 + random() % (2 * kSampleStride)) {
-      if (const EventKey key{source.get_time_ns(next_index), source_index, next_index}; key < last_key) {
+    for (; next_index < source.get_settled_count();
+         next_index += 1 + random() % (2 * kSampleStride)) {
+      if (const EventKey key{source.get_time_ns(next_index), source_index, next_index};
+          key < last_key) {
         samples.push_back(key);
       }
     }
@@ -80,10 +83,12 @@ void MergeRound::split_into_ranges(const EventKey& last_key) {
   std::ranges::sort(samples);
   const std::size_t event_count = (samples.size() + 1) * kSampleStride;
   std::size_t range_count =
-      1 + event_count / std::clamp((has_text ? kTextEventsPerVisit : kEventsPerVisit) * source_indices_.size(),
+      1 + event_count / std::clamp((has_text ? kTextEventsPerVisit : kEventsPerVisit) *
+                                       source_indices_.size(),
                                    kMinRangeSize, kMaxRangeSize);
-  task_count_ = std::min({range_count, static_cast<std::size_t>(tbb::this_task_arena::max_concurrency()),
-                          has_text ? SIZE_MAX : kMaxTaskCount});
+  task_count_ =
+      std::min({range_count, static_cast<std::size_t>(tbb::this_task_arena::max_concurrency()),
+                has_text ? SIZE_MAX : kMaxTaskCount});
   range_count = (range_count + task_count_ / 2) / task_count_ * task_count_;
   mean_range_size_ = event_count / range_count;
   for (std::size_t range = 1; range < range_count; ++range) {
@@ -99,23 +104,27 @@ void MergeRound::place_cursors() {
   for (RangeSorter& sorter : std::span(sorters_).first(task_count_)) {
     sorter.set_sources(sources_, source_indices_.size());
   }
-  tbb::parallel_for(tbb::blocked_range<std::size_t>(0, source_indices_.size(), kGrainSize), [&](auto part) {
-    for (std::size_t index = part.begin(); index < part.end(); ++index) {
-      SourceCursor& cursor = sorters_[0].get_cursor(index) = {.source_index = source_indices_[index]};
-      cursor.load_run(sources_[cursor.source_index]);
-    }
-    for (std::size_t index = part.begin(); task_count_ > 1 && index < part.end(); ++index) {
-      if (index + 1 < part.end()) {
-        const EventRun& next = sorters_[0].get_cursor(index + 1).run;
-        prefetch_range(std::span(next.next, std::min<std::size_t>(next.end - next.next, kMaxPrefetchSize)));
-      }
-      SourceCursor cursor = sorters_[0].get_cursor(index);
-      for (std::size_t task = 1; task < task_count_; ++task) {
-        cursor.skip_events(sources_[cursor.source_index], last_keys_[get_first_range(task) - 1]);
-        sorters_[task].get_cursor(index) = cursor;
-      }
-    }
-  });
+  tbb::parallel_for(
+      tbb::blocked_range<std::size_t>(0, source_indices_.size(), kGrainSize), [&](auto part) {
+        for (std::size_t index = part.begin(); index < part.end(); ++index) {
+          SourceCursor& cursor =
+              sorters_[0].get_cursor(index) = {.source_index = source_indices_[index]};
+          cursor.load_run(sources_[cursor.source_index]);
+        }
+        for (std::size_t index = part.begin(); task_count_ > 1 && index < part.end(); ++index) {
+          if (index + 1 < part.end()) {
+            const EventRun& next = sorters_[0].get_cursor(index + 1).run;
+            prefetch_range(std::span(
+                next.next, std::min<std::size_t>(next.end - next.next, kMaxPrefetchSize)));
+          }
+          SourceCursor cursor = sorters_[0].get_cursor(index);
+          for (std::size_t task = 1; task < task_count_; ++task) {
+            cursor.skip_events(sources_[cursor.source_index],
+                               last_keys_[get_first_range(task) - 1]);
+            sorters_[task].get_cursor(index) = cursor;
+          }
+        }
+      });
 }
 
 void MergeRound::sort_range(RangeSorter& sorter, std::size_t range) const {
@@ -140,7 +149,8 @@ std::vector<OverlapMarker::MarkedBatch> MergeRound::merge_in_parallel(const Over
   return batches;
 }
 
-std::vector<OverlapMarker::MarkedBatch> MergeRound::merge_next_batches(const OverlapMarker& marker) {
+std::vector<OverlapMarker::MarkedBatch> MergeRound::merge_next_batches(
+    const OverlapMarker& marker) {
   std::vector<OverlapMarker::MarkedBatch> batches;
   if (task_count_ > 1) {
     batches = merge_in_parallel(marker);

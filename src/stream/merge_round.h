@@ -37,8 +37,9 @@ class MergeRound {
   void consume_events();
 
   std::span<MergeSource> sources_;
-  std::vector<std::uint32_t> source_indices_;  ///< Omits most of the sources without an event in the round.
-  std::vector<EventKey> last_keys_;     ///< Of each range.
+  std::vector<std::uint32_t>
+      source_indices_;               ///< Omits most of the sources without an event in the round.
+  std::vector<EventKey> last_keys_;  ///< Of each range.
   std::int64_t min_time_ns_ = 0;
   std::size_t mean_range_size_ = 0;
   std::size_t task_count_ = 0;

@@ -13,7 +13,7 @@ namespace {
 /// The least that is read at a time once events follow the slice.
 constexpr std::size_t kMinSkipByteCount = std::size_t{8} << 10;
 
-const std::size_t kPackedEventCharge = getenv("CH") ? atoi(getenv("CH")) : 40;
+constexpr std::size_t kPackedEventCharge = 40;
 
 /// Returns how many bytes of events each source should buffer.
 std::vector<std::size_t> divide_buffer(std::span<const MergeSource> sources,
@@ -127,7 +127,9 @@ Result<> MergeSource::read_events(EventBatch& batch, std::size_t byte_count) {
                                            event.stamp.latest_ns, EarliestEnds::kNoGroup);
     }
     if (&batch == &buffer_) {
-      unpack_overtaken_events(std::ranges::min(std::span(batch.events).subspan(previous_count), {}, &StampedEvent::get_time_ns).get_time_ns());
+      unpack_overtaken_events(std::ranges::min(std::span(batch.events).subspan(previous_count), {},
+                                               &StampedEvent::get_time_ns)
+                                  .get_time_ns());
     }
     sort_input_events(batch);
   }
@@ -238,7 +240,8 @@ std::size_t MergeSource::count_settled_events() const {
     }
     if (const std::int64_t limit_ns = get_complete_time_ns();
         !events.empty() && events.back().get_time_ns() > limit_ns) {
-      return std::ranges::upper_bound(events, limit_ns, {}, &StampedEvent::get_time_ns) - events.begin();
+      return std::ranges::upper_bound(events, limit_ns, {}, &StampedEvent::get_time_ns) -
+             events.begin();
     }
   }
   return events.size();
@@ -263,11 +266,13 @@ bool MergeSource::read_packed_events() {
   std::size_t begin_index = 0;
   std::size_t end_index = events->get_count();
   std::int64_t earliest_ns = TimeSlice::kMaxNs;
-  for (; end_index > 0 && events->get_time_ns(end_index - 1) > options_.slice.last_ns; --end_index) {
+  for (; end_index > 0 && events->get_time_ns(end_index - 1) > options_.slice.last_ns;
+       --end_index) {
     earliest_ns = std::min(earliest_ns, events->get_stamp(end_index - 1).earliest_ns);
   }
   std::int64_t latest_ns = TimeSlice::kMinNs;
-  for (; begin_index < end_index && events->get_time_ns(begin_index) < options_.slice.first_ns; ++begin_index) {
+  for (; begin_index < end_index && events->get_time_ns(begin_index) < options_.slice.first_ns;
+       ++begin_index) {
     latest_ns = std::max(latest_ns, events->get_stamp(begin_index).latest_ns);
   }
   SourceSummary& summary = reader_->get_summary();
@@ -288,8 +293,9 @@ Result<bool> MergeSource::read_buffered_events(std::size_t byte_count) {
   constexpr std::size_t kMinPackedByteCount = 1024 * sizeof(StampedEvent);
   constexpr std::size_t kMaxPackedByteCount = 4096 * sizeof(StampedEvent);
   if (was_packed_) {
-    byte_count = std::clamp(byte_count, std::min(kMinPackedByteCount, 4 * max_reorder_byte_count_ + 1),
-                            std::max(kMaxPackedByteCount, buffer_.get_byte_count() / 4));
+    byte_count =
+        std::clamp(byte_count, std::min(kMinPackedByteCount, 4 * max_reorder_byte_count_ + 1),
+                   std::max(kMaxPackedByteCount, buffer_.get_byte_count() / 4));
   }
   compact_buffer(byte_count);
   if (spilled_runs_.is_empty()) {
@@ -326,9 +332,11 @@ Result<> MergeSource::extend_buffer(std::size_t byte_count) {
       CURLEW_ASSIGN_OR_RETURN(is_past_slice, read_buffered_events(byte_count));
       may_change_front = true;
       // Geometric growth keeps the cost of sorting a growing buffer proportional to its final size.
-      byte_count = std::max({byte_count, buffer_.get_byte_count() / 4, is_past_slice ? kMinSkipByteCount : 0});
+      byte_count = std::max(
+          {byte_count, buffer_.get_byte_count() / 4, is_past_slice ? kMinSkipByteCount : 0});
     }
-    needs_more = is_past_slice || (buffered_settled_count_ == 0 && packed_.get_count() < expected_count);
+    needs_more =
+        is_past_slice || (buffered_settled_count_ == 0 && packed_.get_count() < expected_count);
     lookahead_ns_ =
         std::max(get_summary().max_earliest_distance_ns, reader_->get_declared_bound_ns());
   }
@@ -373,11 +381,13 @@ EventRun MergeSource::get_run(std::size_t begin_index, std::size_t end_index) co
   if (begin_index < packed_.get_count()) {
     return packed_.get_run(begin_index, end_index);
   }
-  const auto bytes = as_bytes(std::span(buffer_.events).subspan(
-      consumed_count_ + begin_index - packed_.get_count(), end_index - begin_index));
+  const auto bytes = as_bytes(
+      std::span(buffer_.events)
+          .subspan(consumed_count_ + begin_index - packed_.get_count(), end_index - begin_index));
   return {.next = bytes.data(),
           .end = bytes.data() + bytes.size(),
-          .layout = buffer_.text.empty() ? EventRun::Layout::kUnpacked : EventRun::Layout::kUnpackedWithText};
+          .layout = buffer_.text.empty() ? EventRun::Layout::kUnpacked
+                                         : EventRun::Layout::kUnpackedWithText};
 }
 
 Result<> refill_sources(std::span<MergeSource> sources, std::size_t byte_count) {

@@ -26,8 +26,8 @@ class MergeSource {
   /// ends the input. Fails only if the scratch file does.
   [[nodiscard]] Result<> extend_buffer(std::size_t byte_count);
 
-  /// Removes the first `event_count` settled events. The others are not below `merged_time_ns`, and an
-  /// unread one that is has come too late to be merged in order.
+  /// Removes the first `event_count` settled events. The others are not below `merged_time_ns`, and
+  /// an unread one that is has come too late to be merged in order.
   void consume_events(std::size_t event_count, std::int64_t merged_time_ns);
 
   /// Counts the settled events: those that no unread event is expected to precede. The next
@@ -54,7 +54,9 @@ class MergeSource {
   /// Returns the widest bound that the input declares or has shown, without a cache miss on the
   /// reader.
   [[nodiscard]] std::uint64_t get_lookahead_ns() const { return lookahead_ns_; }
-  [[nodiscard]] bool has_unread_input() const { return has_unread_input_ || settled_count_ < packed_.get_count(); }
+  [[nodiscard]] bool has_unread_input() const {
+    return has_unread_input_ || settled_count_ < packed_.get_count();
+  }
   [[nodiscard]] const OutsideEnds& get_outside_ends() const { return outside_ends_; }
   [[nodiscard]] const SourceSummary& get_summary() const { return reader_->get_summary(); }
   [[nodiscard]] const StampReader& get_reader() const { return *reader_; }

@@ -33,9 +33,8 @@ std::uint32_t OverlapMarker::get_overlap_group(std::uint32_t source_index) const
 }
 
 std::uint32_t OverlapMarker::get_tie_group(std::uint32_t source_index) const {
-  return sources_[source_index % StampedEvent::kMaxSourceCount].has_ordered_ties
-             ? source_index
-             : kUnorderedGroup;
+  return sources_[source_index % StampedEvent::kMaxSourceCount].has_ordered_ties ? source_index
+                                                                                 : kUnorderedGroup;
 }
 
 template <typename Ends>
@@ -76,12 +75,14 @@ void OverlapMarker::mark_covered_events(std::span<StampedEvent> events, Extent& 
   // Of Frontier::times, only the events at these two times can matter.
   const std::int64_t first_ns = events.front().get_time_ns();
   const std::int64_t last_ns = events.back().get_time_ns();
-  for (auto event = events.begin(); checks_ties_ && event != events.end() && event->get_time_ns() == first_ns; ++event) {
+  for (auto event = events.begin();
+       checks_ties_ && event != events.end() && event->get_time_ns() == first_ns; ++event) {
     if (event->is_synchronized) {
       add_event(extent.earliest, *event);
     }
   }
-  for (auto event = events.rbegin(); checks_ties_ && event != events.rend() && event->get_time_ns() == last_ns; ++event) {
+  for (auto event = events.rbegin();
+       checks_ties_ && event != events.rend() && event->get_time_ns() == last_ns; ++event) {
     if (event->is_synchronized) {
       add_event(extent.latest, *event);
     }
@@ -94,8 +95,7 @@ void OverlapMarker::mark_covered_events(std::span<StampedEvent> events, Extent& 
          earliest.is_candidate(event.stamp.earliest_ns)) &&
         event.is_synchronized) [[unlikely]] {
       latest.add_end(event.stamp.latest_ns, get_overlap_group(event.source_index));
-      earliest.add_end(event.stamp.earliest_ns,
-                       get_overlap_group(event.source_index));
+      earliest.add_end(event.stamp.earliest_ns, get_overlap_group(event.source_index));
     }
   }
   extent.latest.intervals = latest;
@@ -151,12 +151,11 @@ void OverlapMarker::mark_against(MarkedBatch& marked, const Frontier<Ends>& fron
 
 void OverlapMarker::add_outside_ends(const OutsideEnds& ends, std::uint32_t source_index) {
   ends.latest_before.visit_ends([&](std::int64_t time_ns, std::uint32_t interface_bits) {
-    earlier_events_.intervals.add_end(time_ns,
-                                      get_overlap_group(interface_bits | source_index));
+    earlier_events_.intervals.add_end(time_ns, get_overlap_group(interface_bits | source_index));
   });
   ends.earliest_after.visit_ends([&](std::int64_t time_ns, std::uint32_t interface_bits) {
-    events_after_stream_.intervals.add_end(
-        time_ns, get_overlap_group(interface_bits | source_index));
+    events_after_stream_.intervals.add_end(time_ns,
+                                           get_overlap_group(interface_bits | source_index));
   });
 }
 

@@ -47,9 +47,8 @@ unsigned choose_width(const ColumnValues& column, std::size_t count, unsigned ma
   return best_width;
 }
 
-CURLEW_SIMD_CLONES void pack_bits(const ColumnValues& column,
-                                                         std::size_t count, unsigned width,
-                                                         std::uint8_t* output) {
+CURLEW_SIMD_CLONES void pack_bits(const ColumnValues& column, std::size_t count, unsigned width,
+                                  std::uint8_t* output) {
   const std::uint64_t mask = make_low_mask(width);
   Lanes word{};
   unsigned shift = 0;
@@ -71,9 +70,8 @@ CURLEW_SIMD_CLONES void pack_bits(const ColumnValues& column,
   }
 }
 
-CURLEW_SIMD_CLONES void unpack_bits(const std::uint8_t* input,
-                                                           std::size_t count, unsigned width,
-                                                           ColumnValues& column) {
+CURLEW_SIMD_CLONES void unpack_bits(const std::uint8_t* input, std::size_t count, unsigned width,
+                                    ColumnValues& column) {
   const std::uint64_t mask = make_low_mask(width);
   Lanes word{};
   unsigned unread_bit_count = 0;
@@ -95,10 +93,8 @@ CURLEW_SIMD_CLONES void unpack_bits(const std::uint8_t* input,
 }
 
 /// Stores the indices of the values with bits above `width`, and returns their number.
-CURLEW_SIMD_CLONES std::size_t find_exceptions(const ColumnValues& column,
-                                                                      std::size_t count,
-                                                                      unsigned width,
-                                                                      std::uint16_t* indices) {
+CURLEW_SIMD_CLONES std::size_t find_exceptions(const ColumnValues& column, std::size_t count,
+                                               unsigned width, std::uint16_t* indices) {
   constexpr std::size_t kGroupSize = 16;
   static_assert(ColumnValues::kMaxCount % kGroupSize == 0);
   std::size_t exception_count = 0;
@@ -121,10 +117,12 @@ CURLEW_SIMD_CLONES std::size_t find_exceptions(const ColumnValues& column,
 
 }  // namespace
 
-void write_packed_column(ColumnValues& column, std::size_t count, std::uint64_t all_bits, ByteWriter& writer) {
+void write_packed_column(ColumnValues& column, std::size_t count, std::uint64_t all_bits,
+                         ByteWriter& writer) {
   std::fill(column.values.begin() + static_cast<std::ptrdiff_t>(count), column.values.end(), 0);
   const auto max_width = static_cast<unsigned>(std::bit_width(all_bits));
-  const unsigned width = max_width <= kMaxUnsampledWidth ? max_width : choose_width(column, count, max_width);
+  const unsigned width =
+      max_width <= kMaxUnsampledWidth ? max_width : choose_width(column, count, max_width);
   std::array<std::uint16_t, ColumnValues::kMaxCount> indices;
   const std::size_t exception_count =
       width < max_width ? find_exceptions(column, count, width, indices.data()) : 0;

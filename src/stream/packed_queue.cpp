@@ -26,7 +26,8 @@ PackedEvents pack_prefix(std::span<const StampedEvent> events) {
   for (const StampedEvent& event : events) {
     const auto [time_ns, earliest_ns, latest_ns] = event.stamp;
     const std::uint64_t time = time_ns - base.time_ns;
-    const std::uint64_t earliest = get_distance_ns(earliest_ns, time_ns) - base.earliest_distance_ns;
+    const std::uint64_t earliest =
+        get_distance_ns(earliest_ns, time_ns) - base.earliest_distance_ns;
     const std::uint64_t latest = get_distance_ns(time_ns, latest_ns) - base.latest_distance_ns;
     if (time > PackedEvents::kTimeMask || (earliest | latest) > PackedEvents::kDistanceMask ||
         (event.get_attribute_bits() & ~StampedEvent::kUncertainBit) !=
@@ -140,12 +141,13 @@ EventRun PackedQueue::get_run(std::size_t begin_index, std::size_t end_index) co
   const auto& [chunk_end_number, number_offset, events] = find_chunk(begin_number_ + begin_index);
   const std::size_t first = begin_number_ + begin_index - number_offset;
   const std::size_t end_number = std::min(chunk_end_number, begin_number_ + end_index);
-  return {.next = reinterpret_cast<const std::byte*>(events.get_words(first)),
-          .end = reinterpret_cast<const std::byte*>(events.get_words(end_number - number_offset)),
-          .base = events.base,
-          .next_id = events.first_id + first * events.id_step,
-          .id_step = events.id_step,
-          .layout = events.has_id_words ? EventRun::Layout::kPackedWithIds : EventRun::Layout::kPacked};
+  return {
+      .next = reinterpret_cast<const std::byte*>(events.get_words(first)),
+      .end = reinterpret_cast<const std::byte*>(events.get_words(end_number - number_offset)),
+      .base = events.base,
+      .next_id = events.first_id + first * events.id_step,
+      .id_step = events.id_step,
+      .layout = events.has_id_words ? EventRun::Layout::kPackedWithIds : EventRun::Layout::kPacked};
 }
 
 }  // namespace curlew

@@ -33,7 +33,9 @@ struct EventRun {
   [[nodiscard]] std::size_t get_count() const {
     const auto size = static_cast<std::size_t>(end - next);
     // Each divisor is a constant.
-    return layout == Layout::kPacked ? size / sizeof(std::uint64_t) : layout == Layout::kPackedWithIds ? size / (2 * sizeof(std::uint64_t)) : size / sizeof(StampedEvent);
+    return layout == Layout::kPacked          ? size / sizeof(std::uint64_t)
+           : layout == Layout::kPackedWithIds ? size / (2 * sizeof(std::uint64_t))
+                                              : size / sizeof(StampedEvent);
   }
   /// Advances past the events with times up to `max_time_ns`, and returns their number. The cost is
   /// logarithmic in that.

@@ -115,19 +115,20 @@ void RangeSorter::gather_run(SourceCursor& cursor, std::int64_t max_time_ns) {
 
 [[gnu::flatten]] void RangeSorter::gather_events(std::size_t first_index, std::size_t end_index,
                                                  std::int64_t max_time_ns) {
-  static const std::size_t kPrefetchDistance = getenv("PD") ? atoi(getenv("PD")) : 6;
+  constexpr std::size_t kPrefetchDistance = 6;
   for (std::size_t index = first_index; index < end_index; ++index) {
     if (index + kPrefetchDistance < end_index) {
       const EventRun& later = cursors_[index + kPrefetchDistance].run;
-      prefetch_range(std::span(later.next, std::min<std::size_t>(prefetch_count_ * later.get_event_size(),
-                                                                 later.end - later.next)));
+      prefetch_range(std::span(
+          later.next,
+          std::min<std::size_t>(prefetch_count_ * later.get_event_size(), later.end - later.next)));
     }
     SourceCursor& cursor = cursors_[index];
     gather_run(cursor, max_time_ns);
     while (cursor.run.next == cursor.run.end && !cursor.is_last_run) [[unlikely]] {
-      cursor.load_run(sources_[cursor.source_index]);
-      gather_run(cursor, max_time_ns);
-    }
+        cursor.load_run(sources_[cursor.source_index]);
+        gather_run(cursor, max_time_ns);
+      }
   }
 }
 
@@ -160,20 +161,20 @@ void RangeSorter::sort_range(std::int64_t min_time_ns, const EventKey& last_key,
     gather_events(last_run + 1, cursors_.size(), last_ns - 1);
   }
 
-  sorted_keys_ = sort_keys(std::span(keys_).first(gathered_count_),
-                           std::span(scratch_keys_).first(gathered_count_), scale_,
-                           [this](std::uint32_t index) {
-                             const auto [word, base_index, extra_index] = gathered_events_[index];
-                             return base_index == kUnpacked
-                                        ? unpacked_events_[extra_index].get_time_ns()
-                                        : bases_[base_index].base.get_time_ns(word);
-                           });
+  sorted_keys_ = sort_keys(
+      std::span(keys_).first(gathered_count_), std::span(scratch_keys_).first(gathered_count_),
+      scale_, [this](std::uint32_t index) {
+        const auto [word, base_index, extra_index] = gathered_events_[index];
+        return base_index == kUnpacked ? unpacked_events_[extra_index].get_time_ns()
+                                       : bases_[base_index].base.get_time_ns(word);
+      });
 }
 
 void RangeSorter::expand_events(const SortKey* keys, std::span<StampedEvent> events) const {
   using stamp_format::PackedEvents;
   static_assert(PackedEvents::kUncertainBit << 1 == StampedEvent::kUncertainBit);
-  // Each loop has one cache miss for each event, and nothing that waits for it, so the misses overlap.
+  // Each loop has one cache miss for each event, and nothing that waits for it, so the misses
+  // overlap.
   std::array<GatheredEvent, kExpandedCount> gathered;
   for (std::size_t index = 0; index < events.size(); ++index) {
     gathered[index] = gathered_events_[get_event_index(keys[index])];
@@ -189,18 +190,21 @@ void RangeSorter::expand_events(const SortKey* keys, std::span<StampedEvent> eve
     }
     const RunBase run = bases[base_index];
     event.stamp = run.base.get_stamp(word);
-    event.payload = run.first_id + get_event_index(keys[index]) * run.id_step + event_ids[extra_index];
+    event.payload =
+        run.first_id + get_event_index(keys[index]) * run.id_step + event_ids[extra_index];
     event.set_attribute_bits(run.attributes | (word & PackedEvents::kUncertainBit) << 1);
   }
 }
 
 EventBatch RangeSorter::take_batch(std::size_t max_count) {
-  const std::size_t count = text_.empty() ? std::min(max_count, sorted_keys_.size()) : sorted_keys_.size();
+  const std::size_t count =
+      text_.empty() ? std::min(max_count, sorted_keys_.size()) : sorted_keys_.size();
   EventBatch batch{.text = text_, .may_have_unsynchronized_events = has_unsynchronized_events_};
   batch.events.reserve(count);
   std::array<StampedEvent, kExpandedCount> buffer;
   while (batch.events.size() < count) {
-    const auto events = std::span(buffer).first(std::min(buffer.size(), count - batch.events.size()));
+    const auto events =
+        std::span(buffer).first(std::min(buffer.size(), count - batch.events.size()));
     expand_events(sorted_keys_.data(), events);
     batch.events.insert(batch.events.end(), events.begin(), events.end());
     sorted_keys_ = sorted_keys_.subspan(events.size());

@@ -21,7 +21,8 @@ CURLEW_SIMD_CLONES std::optional<std::uint64_t> assemble_chunk(
     const std::uint64_t status = columns[kStatus].values[index];
     range_bits |= attributes | (files.size() - 1 - attributes);
     status_bits |= status;
-    attributes |= StampedEvent::kSynchronizedBit | (~status & kCertainStatus) * StampedEvent::kUncertainBit;
+    attributes |=
+        StampedEvent::kSynchronizedBit | (~status & kCertainStatus) * StampedEvent::kUncertainBit;
     for (const Column column : {kEarliest, kLatest, kEventId}) {
       columns[column].values[index] = decode_zigzag(columns[column].values[index]);
     }
@@ -30,19 +31,20 @@ CURLEW_SIMD_CLONES std::optional<std::uint64_t> assemble_chunk(
     return std::nullopt;
   }
   Lanes times = Lanes{} + static_cast<std::uint64_t>(previous_ns);
-  visit_rows({columns[kTime].values.data(), columns[kEarliest].values.data(),
-              columns[kLatest].values.data(), columns[kEventId].values.data()},
-             events.size(), [&](const Lanes& row, std::size_t index) __attribute__((always_inline)) {
-               const std::uint64_t attributes = columns[kFile].values[index];
-               FileState* const file = &files[static_cast<std::uint32_t>(attributes)];
-               Lanes values;
-               load_lanes(file, values);
-               values += row;
-               store_lanes(values + Lanes{0, 0, 0, 1}, file);
-               times += __builtin_shufflevector(row, row, 0, 0, 0, 0);
-               store_stamp(times, values, &events[index]);
-               events[index].set_attribute_bits(attributes);
-             });
+  visit_rows(
+      {columns[kTime].values.data(), columns[kEarliest].values.data(),
+       columns[kLatest].values.data(), columns[kEventId].values.data()},
+      events.size(), [&](const Lanes& row, std::size_t index) __attribute__((always_inline)) {
+        const std::uint64_t attributes = columns[kFile].values[index];
+        FileState* const file = &files[static_cast<std::uint32_t>(attributes)];
+        Lanes values;
+        load_lanes(file, values);
+        values += row;
+        store_lanes(values + Lanes{0, 0, 0, 1}, file);
+        times += __builtin_shufflevector(row, row, 0, 0, 0, 0);
+        store_stamp(times, values, &events[index]);
+        events[index].set_attribute_bits(attributes);
+      });
   return status_bits;
 }
 

@@ -7,14 +7,14 @@
 namespace curlew {
 namespace {
 
-/// Stores, from `first_index` on, each event's attribute bits in kFile, its time in kStatus, and the
-/// differences from its file's previous event in their own columns.
+/// Stores, from `first_index` on, each event's attribute bits in kFile, its time in kStatus, and
+/// the differences from its file's previous event in their own columns.
 CURLEW_SIMD_CLONES void split_into_columns(std::span<const StampedEvent> events,
                                            slice_format::FileState* files,
                                            slice_format::ChunkColumns& columns,
                                            std::size_t first_index) {
   using namespace slice_format;
-  const auto make_row = [&](std::size_t index, Lanes& row) __attribute__((always_inline)) {
+  const auto make_row = [&](std::size_t index, Lanes & row) __attribute__((always_inline)) {
     const std::uint64_t attributes = events[index].get_attribute_bits();
     FileState* const file = files + static_cast<std::uint32_t>(attributes);
     columns[kFile].values[first_index + index] = attributes;
@@ -25,7 +25,8 @@ CURLEW_SIMD_CLONES void split_into_columns(std::span<const StampedEvent> events,
     const Lanes signs{0, UINT64_MAX, 0, 0};
     const Lanes times = __builtin_shufflevector(fields, fields, 0, 0, 0, 0);
     // The time, the two distances and the identifier.
-    const Lanes values = ((fields - __builtin_shufflevector(times, Lanes{}, 4, 1, 2, 7)) ^ signs) - signs;
+    const Lanes values =
+        ((fields - __builtin_shufflevector(times, Lanes{}, 4, 1, 2, 7)) ^ signs) - signs;
     store_lanes(__builtin_shufflevector(previous, values, 0, 5, 6, 7) + Lanes{1, 0, 0, 1}, file);
     row = values - __builtin_shufflevector(Lanes{}, previous, 0, 5, 6, 7);
   };

@@ -155,8 +155,9 @@ Result<> StampMerger::merge_next_batches() {
   if (round_.is_finished()) {
     CURLEW_RETURN_IF_ERROR(start_round());
   }
-  CURLEW_RETURN_IF_ERROR(marker_.add_batches(
-      lookahead_ns_ ? round_.merge_next_batches(marker_) : std::vector<OverlapMarker::MarkedBatch>{}));
+  CURLEW_RETURN_IF_ERROR(marker_.add_batches(lookahead_ns_
+                                                 ? round_.merge_next_batches(marker_)
+                                                 : std::vector<OverlapMarker::MarkedBatch>{}));
   return check_consistency();
 }
 

@@ -16,7 +16,8 @@ void StampReader::append_unsynchronized(EventBatch& batch, const Stamp& estimate
   event.estimate_kind = kind;
 }
 
-bool StampReader::append_sorted(EventBatch& batch, std::span<const stamp_format::RecordedEvent> events,
+bool StampReader::append_sorted(EventBatch& batch,
+                                std::span<const stamp_format::RecordedEvent> events,
                                 const stamp_format::DecodedSummary& summary) {
   if (events.empty() || events[0].stamp.time_ns < max_time_ns_) {
     return false;
@@ -35,7 +36,8 @@ bool StampReader::append_sorted(EventBatch& batch, std::span<const stamp_format:
 }
 
 std::optional<stamp_format::PackedEvents> StampReader::read_packed_events() {
-  if (refiner_ || options_.salvages || summary_.reordered_count > 0 || get_declared_disorder_ns() != 0) {
+  if (refiner_ || options_.salvages || summary_.reordered_count > 0 ||
+      get_declared_disorder_ns() != 0) {
     return std::nullopt;
   }
   stamp_format::PackedEvents events = make_packed_events();

@@ -131,7 +131,9 @@ class StampReader {
  protected:
   /// As read_packed_events(). No event may precede get_max_time_ns().
   [[nodiscard]] virtual std::optional<stamp_format::DecodedSummary> decode_packed_events(
-      stamp_format::PackedEvents& /*events*/) { return std::nullopt; }
+      stamp_format::PackedEvents& /*events*/) {
+    return std::nullopt;
+  }
 
   [[nodiscard]] InputFile& get_input() { return file_; }
   [[nodiscard]] const MergeOptions& get_options() const { return options_; }
@@ -164,7 +166,8 @@ class StampReader {
 
   /// Appends `events`, for which `summary` is_sorted_and_synchronized, if none of them precedes an
   /// earlier event. Otherwise returns false.
-  [[nodiscard]] bool append_sorted(EventBatch& batch, std::span<const stamp_format::RecordedEvent> events,
+  [[nodiscard]] bool append_sorted(EventBatch& batch,
+                                   std::span<const stamp_format::RecordedEvent> events,
                                    const stamp_format::DecodedSummary& summary);
 
   /// Appends an event that an earlier merge decoded, with its flag.
@@ -182,7 +185,8 @@ class StampReader {
   [[nodiscard]] static std::string describe_rejection(Stamp stamp);
 
  private:
-  void count_sorted_events(std::size_t count, std::int64_t last_time_ns, const stamp_format::DecodedSummary& summary);
+  void count_sorted_events(std::size_t count, std::int64_t last_time_ns,
+                           const stamp_format::DecodedSummary& summary);
 
   void count_distances(const Stamp& stamp) {
     summary_.max_earliest_distance_ns = std::max(summary_.max_earliest_distance_ns,

@@ -13,7 +13,7 @@ constexpr std::size_t kMaxComparedCount = 32;
 /// A stable counting sort by `bit_count` bits of the prefix, from `first_bit` on.
 void sort_by_digit(std::span<const SortKey> input, SortKey* output, unsigned first_bit,
                    unsigned bit_count) {
-  std::array<std::uint32_t, 65536> storage;
+  std::array<std::uint32_t, std::size_t{1} << kMaxDigitBitCount> storage;
   const auto offsets = std::span(storage).first(std::size_t{1} << bit_count);
   const auto get_digit = [&](SortKey key) {
     return key >> (kIndexBitCount + first_bit) & (offsets.size() - 1);
@@ -41,9 +41,7 @@ std::span<SortKey> sort_keys(std::span<SortKey> keys, std::span<SortKey> scratch
     sort_by_digit(keys, scratch.data(), scale.low_bit_count, scale.bit_count - scale.low_bit_count);
     std::swap(keys, scratch);
   }
-  const auto get_time_ns = [&](SortKey key) {
-    return get_event_time_ns(get_event_index(key));
-  };
+  const auto get_time_ns = [&](SortKey key) { return get_event_time_ns(get_event_index(key)); };
   const auto has_same_prefix = [](SortKey left, SortKey right) {
     return (left ^ right) >> kIndexBitCount == 0;
   };

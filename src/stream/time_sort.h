@@ -14,9 +14,11 @@ namespace curlew {
 /// The leading bits of an event's time within its range, above the event's index.
 using SortKey = std::uint64_t;
 inline constexpr unsigned kIndexBitCount = 32;
-inline const unsigned kMaxDigitBitCount = getenv("DB") ? atoi(getenv("DB")) : 15;
+inline constexpr unsigned kMaxDigitBitCount = 15;
 
-[[nodiscard]] inline std::uint32_t get_event_index(SortKey key) { return static_cast<std::uint32_t>(key); }
+[[nodiscard]] inline std::uint32_t get_event_index(SortKey key) {
+  return static_cast<std::uint32_t>(key);
+}
 
 /// Maps the times of a range to the prefixes that one or two counting passes sort.
 struct TimeScale {
@@ -48,6 +50,7 @@ using TimeFunction = std::function<std::int64_t(std::uint32_t event_index)>;
 /// Sorts `keys`, which are in the order of their indices. Returns `keys` or `scratch`,
 /// whichever has the result. Both have the same size.
 [[nodiscard]] std::span<SortKey> sort_keys(std::span<SortKey> keys, std::span<SortKey> scratch,
-                                           const TimeScale& scale, const TimeFunction& get_event_time_ns);
+                                           const TimeScale& scale,
+                                           const TimeFunction& get_event_time_ns);
 
 }  // namespace curlew

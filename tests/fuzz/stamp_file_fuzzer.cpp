@@ -33,8 +33,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
         times_ns.push_back(source.get_time_ns(index));
       }
       require_invariant(std::ranges::is_sorted(times_ns));
-      require_invariant(times_ns.empty() || (times_ns.front() >= slice.first_ns &&
-                                           times_ns.back() <= slice.last_ns));
+      require_invariant(times_ns.empty() ||
+                        (times_ns.front() >= slice.first_ns && times_ns.back() <= slice.last_ns));
       event_count += times_ns.size();
       source.consume_events(times_ns.size(), TimeSlice::kMinNs);
     }
