@@ -17,7 +17,7 @@ namespace {
 constexpr std::int64_t kTickNs = 20'000'000;
 constexpr std::int64_t kProgressTickCount = 25;
 constexpr std::int64_t kWatermarkDelayNs = 100'000'000;
-/// `curlewctl publish` notices a writer's progress after up to 50 ms.
+/// A writer syncs 8 ms after the multiple, and `curlewctl publish` notices that within 50 ms.
 constexpr std::int64_t kPublicationTickCount = 2;
 
 struct GenerateOptions {
@@ -86,7 +86,7 @@ class SimulatedHost {
 
 /// Returns the longest time by which a live tick ended late.
 Duration run_hosts(const GenerateOptions& options, const WorkloadOptions& workload,
-                   std::deque<SimulatedHost>& hosts, std::int64_t phase) {
+                   std::deque<SimulatedHost>& hosts) {
   const std::int64_t end_ns = workload.start_ns + options.duration.count();
   Duration max_lag{0};
   for (std::int64_t tick = 1; workload.start_ns + (tick - 1) * kTickNs < end_ns; ++tick) {
@@ -95,11 +95,13 @@ Duration run_hosts(const GenerateOptions& options, const WorkloadOptions& worklo
     if (options.is_live) {
       std::this_thread::sleep_until(time);
     }
-    for (std::int64_t step = tick + phase; SimulatedHost & host : hosts) {
+    // A writer syncs once its watermark has passed a multiple of the interval.
+    const std::int64_t phase = (time_ns - kWatermarkDelayNs) / kTickNs % kProgressTickCount;
+    for (SimulatedHost& host : hosts) {
       host.write_events(time_ns);
-      if (++step % kProgressTickCount == 0) {
+      if (phase == 1) {
         host.get_files().record_progress(time_ns - kWatermarkDelayNs);
-      } else if (options.is_live && step % kProgressTickCount == kPublicationTickCount) {
+      } else if (options.is_live && phase == 1 + kPublicationTickCount) {
         host.publish_files(time_ns - kWatermarkDelayNs);
       }
     }
@@ -126,11 +128,11 @@ Result<int> generate_sources(const GenerateOptions& options, const WorkloadOptio
       hosts.emplace_back(options.directory / std::to_string(options.first_name + index),
                          sources.at(options.first_source + index));
       if (!options.is_live) {
-        run_hosts(options, workload, hosts, index);
+        run_hosts(options, workload, hosts);
         hosts.clear();
       }
     }
-    return run_hosts(options, workload, hosts, thread_index);
+    return run_hosts(options, workload, hosts);
   };
   std::vector<std::future<Duration>> lags;
   for (std::uint32_t index = 0; index < options.thread_count; ++index) {

@@ -54,7 +54,8 @@ void BackgroundThread::start_thread(const char* name, std::chrono::nanoseconds i
 void BackgroundThread::repeat_function(std::chrono::nanoseconds interval,
                                        const std::function<void()>& function) {
   for (std::int64_t start_ns = read_posix_clock_ns(CLOCK_MONOTONIC);; function()) {
-    const std::int64_t deadline_ns = start_ns + interval.count();
+    const std::int64_t deadline_ns =
+        start_ns + std::exchange(next_interval_, {}).value_or(interval).count();
     const timespec deadline{deadline_ns / std::nano::den, deadline_ns % std::nano::den};
     ::sem_clockwait(&wake_signal_, CLOCK_MONOTONIC, &deadline);
     while (::sem_trywait(&wake_signal_) == 0) {

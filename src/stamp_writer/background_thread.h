@@ -5,6 +5,7 @@
 #include <atomic>
 #include <chrono>
 #include <functional>
+#include <optional>
 #include <thread>
 
 namespace curlew {
@@ -25,6 +26,9 @@ class BackgroundThread {
   /// Thread-safe, and does not block.
   void wake_thread() { ::sem_post(&wake_signal_); }
 
+  /// For the function to call: replaces the interval from its current call to its next one.
+  void set_next_interval(std::chrono::nanoseconds interval) { next_interval_ = interval; }
+
   /// Waits for a running call of the function.
   void stop_thread();
 
@@ -33,6 +37,7 @@ class BackgroundThread {
 
   sem_t wake_signal_{};
   std::atomic<bool> is_stopping_ = false;
+  std::optional<std::chrono::nanoseconds> next_interval_;
   std::thread thread_;
 };
 

@@ -20,6 +20,18 @@ std::uint64_t get_capacity(const curlew_stamp_file_options& options) {
   return options.buffer_event_count != 0 ? options.buffer_event_count : kDefaultBufferEventCount;
 }
 
+/// Returns the time until the watermark has just passed the next multiple of kProgressInterval.
+/// Slices of the live stream end there, so they do not wait for a further sync.
+std::chrono::nanoseconds compute_progress_interval(std::int64_t watermark_ns) {
+  using namespace std::chrono_literals;
+  constexpr auto kMinMargin = 5ms;  // The publisher lowers a watermark by the widest bound.
+  constexpr auto kMargin = 8ms;
+  const auto phase =
+      (std::chrono::nanoseconds{std::max<std::int64_t>(watermark_ns, 0)} - kMinMargin) %
+      kProgressInterval;
+  return std::max<std::chrono::nanoseconds>(kProgressInterval - phase + kMargin - kMinMargin, 50ms);
+}
+
 /// A repeated append reads the counter again.
 bool is_retry(const BufferedEvent& refused, const BufferedEvent& next) {
   const bool has_given_value = next.source == BufferedEvent::Source::kStamp ||
@@ -175,8 +187,13 @@ void EventWriter::record_progress() {
   const std::int64_t earliest_ns = read_earliest_time_ns();
   convert_events();
   write_blocks();
-  files_->record_progress(earliest_ns > 0 ? earliest_ns - watermark_delay_ns_
-                                          : stamp_format::kNoTimeNs);
+  if (earliest_ns <= 0) {
+    files_->record_progress(stamp_format::kNoTimeNs);
+    return;
+  }
+  const std::int64_t watermark_ns = earliest_ns - watermark_delay_ns_;
+  sync_thread_.set_next_interval(compute_progress_interval(watermark_ns));
+  files_->record_progress(watermark_ns);
 }
 
 std::int64_t EventWriter::read_earliest_time_ns() {
