@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "ntp/client_association.h"
+
 namespace curlew::sim {
 namespace {
 
@@ -100,6 +102,10 @@ void BackgroundHosts::send_request(std::size_t index, ScenarioTime time, const F
           paths_[index % paths_.size()].draw_arrival(direction, time).time;
       receive_time = arrival_time == kNever ? kNever : receive_time + (arrival_time - time);
     }
+  }
+  if (host.pending_replies.size() == ClientAssociation::kRequestWindowSize) {
+    // A host accepts no reply to an older request.
+    host.pending_replies.erase(host.pending_replies.begin());
   }
   const bool is_lost = receive_time - time >= kMaxPacketLifetime;
   const bool follows_loss = std::exchange(host.was_request_lost, is_lost);
