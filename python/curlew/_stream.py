@@ -2,15 +2,14 @@
 
 from __future__ import annotations
 
-import contextlib
 import dataclasses
-import fcntl
+import io
 import json
 import os
 import subprocess
 from collections.abc import Generator, Iterable, Iterator
 from pathlib import Path
-from typing import IO, TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any
 
 if TYPE_CHECKING:
     import numpy
@@ -18,7 +17,6 @@ if TYPE_CHECKING:
 PathArgument = str | os.PathLike[str]
 
 MAX_BATCH_SIZE = 4 << 20
-PIPE_SIZE = 1 << 20
 
 
 class StreamError(Exception):
@@ -64,13 +62,13 @@ def find_curlewctl() -> str:
     return str(path) if path.exists() else "curlewctl"
 
 
-def read_exactly(stream: IO[bytes], size: int) -> bytes:
-    if len(data := stream.read(size)) < size:
+def read_frame_size(stream: io.BufferedReader) -> int:
+    if len(data := stream.read(4)) < 4:
         raise EOFError
-    return data
+    return int.from_bytes(data, "little")
 
 
-def read_batches(stream: IO[bytes]) -> Iterator[StreamBatch]:
+def read_batches(stream: io.BufferedReader) -> Iterator[StreamBatch]:
     """Parses the format `frames`. Raises EOFError if it ends anywhere but between two slices."""
     import numpy  # The rest of the package needs only the standard library.
     import numpy.lib.format
@@ -87,14 +85,20 @@ def read_batches(stream: IO[bytes]) -> Iterator[StreamBatch]:
         fields = json.loads(line)
         sources += fields["new_sources"]
         stream_slice = StreamSlice(*(fields[key.name] for key in dataclasses.fields(StreamSlice)))
+        frame_size = read_frame_size(stream)
         is_last = False
         while not is_last:
-            buffer = bytearray()
-            while not is_last and len(buffer) < MAX_BATCH_SIZE:
-                size = int.from_bytes(read_exactly(stream, 4), "little")
-                buffer += read_exactly(stream, size)
-                is_last = size == 0
-            yield StreamBatch(numpy.frombuffer(buffer, record_type), stream_slice, is_last, sources)
+            buffer = numpy.empty(max(frame_size, MAX_BATCH_SIZE), numpy.uint8)
+            size = 0
+            while 0 < frame_size <= len(buffer) - size:
+                if stream.readinto(buffer.data[size : size + frame_size]) != frame_size:
+                    raise EOFError
+                size += frame_size
+                frame_size = read_frame_size(stream)
+            is_last = frame_size == 0
+            # A small batch must not keep the whole buffer alive.
+            data = buffer[:size].copy() if size < len(buffer) // 2 else buffer[:size]
+            yield StreamBatch(data.view(record_type), stream_slice, is_last, sources)
 
 
 def follow_stream(
@@ -137,9 +141,7 @@ def follow_stream(
         *(f"--{name}" for name, is_set in flags if is_set),
     ]
     with subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE) as process:
-        assert process.stdout is not None
-        with contextlib.suppress(OSError):
-            fcntl.fcntl(process.stdout, fcntl.F_SETPIPE_SZ, PIPE_SIZE)
+        assert isinstance(process.stdout, io.BufferedReader)
         try:
             try:
                 yield from read_batches(process.stdout)

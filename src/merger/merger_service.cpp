@@ -65,6 +65,7 @@ class ThreadedMerger final : public MergerService {
     start_timer(kRetentionInterval, &ThreadedMerger::apply_retention);
     // Concurrent jobs would each open their own connection to every source.
     CURLEW_RETURN_IF_ERROR(poll_sources());
+    CURLEW_RETURN_IF_ERROR(advance_time());
     start_timer(kPeerPollInterval, &ThreadedMerger::poll_sources);
     for (std::size_t index = 0; index < kJobCount; ++index) {
       threads_.emplace_back([this] { run_jobs(); });

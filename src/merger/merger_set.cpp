@@ -192,20 +192,18 @@ Result<std::string> MergerSet::download_data(std::int64_t slice_index,
   const Merger& merger = mergers_[revision.merger_index];
   const std::string name = merger.location + get_data_name(slice_index, revision.manifest.data);
   if (!merger.is_remote) {
-    return read_data_file(name, revision.manifest.data, write_bytes);
+    const Result<FileDescriptor> file = open_file(name, O_RDONLY);
+    return file ? read_data_file(*file, name, revision.manifest.data, write_bytes)
+                : file.error().message;
   }
   return copy_checked_data(name, revision.manifest.data,
                            std::bind_front(&MergerSet::fetch_range, this, name), write_bytes);
 }
 
-Result<std::string> read_data_file(const std::filesystem::path& path, const SliceData& data,
-                                   const ByteWriteFunction& write_bytes) {
-  const Result<FileDescriptor> file = open_file(path, O_RDONLY);
-  if (!file) {
-    return file.error().message;
-  }
+Result<std::string> read_data_file(const FileDescriptor& file, const std::filesystem::path& path,
+                                   const SliceData& data, const ByteWriteFunction& write_bytes) {
   const auto read_range = [&](std::uint64_t offset, std::span<std::byte> bytes) {
-    return read_exactly(*file, offset, bytes, path);
+    return read_exactly(file, offset, bytes, path);
   };
   return copy_checked_data(path, data, read_range, write_bytes);
 }

@@ -8,6 +8,7 @@
 
 #include "merger/merger_status.h"
 #include "merger/slice_update.h"
+#include "platform/file_descriptor.h"
 #include "platform/http/http_client.h"
 
 namespace curlew {
@@ -59,8 +60,9 @@ class MergerSet {
   std::unique_ptr<HttpClient> client_;  ///< Last, because its callbacks use the other members.
 };
 
-/// Passes the file at `path` to `write_bytes`, with the results of MergerSet::download_data().
-[[nodiscard]] Result<std::string> read_data_file(const std::filesystem::path& path,
+/// Passes `file` to `write_bytes`, with the results of MergerSet::download_data().
+[[nodiscard]] Result<std::string> read_data_file(const FileDescriptor& file,
+                                                 const std::filesystem::path& path,
                                                  const SliceData& data,
                                                  const ByteWriteFunction& write_bytes);
 

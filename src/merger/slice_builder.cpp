@@ -29,11 +29,18 @@ SourceFileKey identify_file(const SliceSource& file) {
 
 }  // namespace
 
-RevisionList SliceBuilder::fetch_revisions() {
+Result<RevisionList> SliceBuilder::fetch_revisions() {
   RevisionList list = context_.peers->fetch_revisions(job_.slice_index, context_.grid);
   auto manifest = context_.store->read_manifest(job_.slice_index);
   if (!manifest) {
+    // Only a revision that is certainly damaged may be replaced without being included.
+    if (manifest.error().kind == ErrorKind::kFailure) {
+      return tl::unexpected(manifest.error());
+    }
     list.warnings.push_back(manifest.error().message);
+  } else if (*manifest && (*manifest)->interval != job_.interval) {
+    return make_input_error("{} has slices of another length",
+                            context_.store->get_directory().string());
   } else if (*manifest) {
     list.revisions.insert(list.revisions.begin(),
                           {context_.merger_index, true, std::move(**manifest)});
@@ -46,8 +53,9 @@ RevisionList SliceBuilder::fetch_revisions() {
 Result<std::string> SliceBuilder::load_data(const StoredRevision& revision) {
   const SliceData& data = revision.manifest.data;
   if (revision.is_local) {
-    return read_data_file(context_.store->get_directory() / get_data_name(job_.slice_index, data),
-                          data, [](stamp_format::Bytes) { return Result<>{}; });
+    const auto path = context_.store->get_directory() / get_data_name(job_.slice_index, data);
+    CURLEW_ASSIGN_OR_RETURN(const FileDescriptor file, open_file(path, O_RDONLY));
+    return read_data_file(file, path, data, [](stamp_format::Bytes) { return Result<>{}; });
   }
   CURLEW_ASSIGN_OR_RETURN(TemporaryData file, context_.store->create_temporary_data());
   const auto append_bytes = [&file](stamp_format::Bytes bytes) { return file.append_bytes(bytes); };

@@ -37,7 +37,7 @@ class SliceBuilder final : public SliceIo {
   SliceBuilder(const BuilderContext& context, const SliceJob& job, PhaseTimes& phase_times)
       : context_(context), job_(job), phase_times_(phase_times) {}
 
-  RevisionList fetch_revisions() override;
+  Result<RevisionList> fetch_revisions() override;
   Result<std::string> load_data(const StoredRevision& revision) override;
   std::vector<Result<SourceListing>> list_sources(
       std::span<const std::size_t> source_indexes) override;

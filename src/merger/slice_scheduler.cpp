@@ -1,12 +1,14 @@
 #include "merger/slice_scheduler.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace curlew {
 namespace {
 
 constexpr std::int64_t kSecondNs = 1'000'000'000;
 constexpr std::int64_t kMaxTimeStepNs = kSecondNs / 2;
+constexpr std::int64_t kMaxClockLeadNs = 60 * kSecondNs;
 constexpr std::int64_t kMinRetryDelayNs = kSecondNs / 4;
 constexpr std::int64_t kMaxRetryDelayNs = 8 * kSecondNs;
 constexpr std::int64_t kPeerRetryDelayNs = 2 * kSecondNs;
@@ -35,7 +37,13 @@ SliceScheduler::SliceScheduler(const SchedulerOptions& options, std::size_t sour
               .run_id = options.run_id,
               .first_slice = options.slices.begin},
       peers_(options.merger_count),
-      sources_(source_count) {}
+      sources_(source_count),
+      max_watermark_ns_(options.grid.get_interval(options.slices.begin).begin_ns) {}
+
+std::int64_t SliceScheduler::get_first_retained_slice() const {
+  return options_.grid.get_slice_index(std::min(now_ns_.value_or(0), max_watermark_ns_) -
+                                       options_.retention_ns);
+}
 
 SliceRange SliceScheduler::get_released_slices() const {
   return {status_.first_slice, released_end_};
@@ -59,15 +67,15 @@ void SliceScheduler::begin_run() {
 
 void SliceScheduler::advance_time(std::int64_t now_ns) {
   const SliceGrid& grid = options_.grid;
-  status_.first_slice =
-      std::max(status_.first_slice, grid.get_slice_index(now_ns - options_.retention_ns));
   if (!now_ns_) {
     begin_run();
   }
   elapsed_ns_ += std::clamp<std::int64_t>(now_ns - now_ns_.value_or(now_ns), 0, kMaxTimeStepNs);
   now_ns_ = now_ns;
-  const std::int64_t due_end =
-      std::min(grid.get_slice_index(now_ns - options_.start_delay_ns), options_.slices.end);
+  status_.first_slice = std::max(status_.first_slice, get_first_retained_slice());
+  const std::int64_t due_ns =
+      std::min(now_ns - options_.start_delay_ns, max_watermark_ns_ + kMaxClockLeadNs);
+  const std::int64_t due_end = std::min(grid.get_slice_index(due_ns), options_.slices.end);
   get_queue(JobKind::kNew).insert_range({released_end_, due_end});
   released_end_ = std::max(released_end_, due_end);
   update_availability();
@@ -110,9 +118,7 @@ void SliceScheduler::observe_peer(std::size_t merger_index, const MergerStatus* 
     return;
   }
   // A merger with an empty disk thus learns where the stream starts.
-  if (const std::int64_t first_slice =
-          std::max(status->first_slice,
-                   options_.grid.get_slice_index(now_ns_.value_or(0) - options_.retention_ns));
+  if (const std::int64_t first_slice = std::max(status->first_slice, get_first_retained_slice());
       first_slice < status_.first_slice) {
     get_queue(JobKind::kCheck)
         .insert_range({first_slice, std::min(status_.first_slice, released_end_)});
@@ -145,6 +151,7 @@ void SliceScheduler::observe_source(std::size_t source_index, const SourceListin
   if (listing == nullptr) {
     return;
   }
+  max_watermark_ns_ = std::clamp(listing->watermark_ns, max_watermark_ns_, kStreamLimit);
   const SourceListing* previous = source.listing.get();
   if (previous == nullptr || previous->version.index_id != listing->version.index_id) {
     get_queue(JobKind::kCheck).insert_range(get_released_slices());
@@ -248,7 +255,10 @@ std::optional<SliceJob> SliceScheduler::start_job() {
   const auto background_count = static_cast<std::size_t>(std::ranges::count_if(
       running_jobs_, [](const auto& job) { return job.second != JobKind::kNew; }));
   for (const JobKind kind : {JobKind::kNew, JobKind::kRevision, JobKind::kCheck}) {
-    if (kind != JobKind::kNew && background_count >= options_.max_background_job_count) {
+    // Checks can last long and have no deadline, so they take one core at most.
+    if ((kind != JobKind::kNew && background_count >= options_.max_background_job_count) ||
+        (kind == JobKind::kCheck &&
+         std::ranges::count(running_jobs_ | std::views::values, kind) != 0)) {
       break;
     }
     const std::optional<std::int64_t> slice = take_slice(kind);

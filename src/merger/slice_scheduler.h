@@ -93,6 +93,7 @@ class SliceScheduler {
   };
 
   [[nodiscard]] SliceSet& get_queue(JobKind kind) { return queues_[static_cast<int>(kind)]; }
+  [[nodiscard]] std::int64_t get_first_retained_slice() const;
   [[nodiscard]] SliceRange get_released_slices() const;
   /// Returns the number of available mergers that precede this one for the slice.
   [[nodiscard]] std::uint32_t get_rank(std::int64_t slice_index) const;
@@ -111,6 +112,8 @@ class SliceScheduler {
   std::int64_t start_slice_ = 0;   ///< The first slice that was new in this run.
   std::int64_t released_end_ = 0;  ///< The slices from here on are not yet due.
   std::optional<std::int64_t> now_ns_;
+  /// Of any source. It keeps a wrong system clock from expiring slices, or sealing future ones.
+  std::int64_t max_watermark_ns_;
   /// Advances with the system clock, but not across a step of it or a pause of this process.
   std::int64_t elapsed_ns_ = 0;
   std::int64_t retry_time_ns_ = 0;

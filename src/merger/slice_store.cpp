@@ -129,8 +129,9 @@ Result<SliceStore> SliceStore::open_directory(const std::filesystem::path& direc
     for (const auto& entry : std::filesystem::directory_iterator(directory, error)) {
       const std::string name = entry.path().filename();
       if (name != "lost+found" && !name.starts_with('.') &&
-          name != get_next_path(kSettingsFileName)) {
-        return make_input_error("--output-dir: {} has {}, but no settings of a merger",
+          name != get_next_path(kSettingsFileName) && name != kSliceDirectoryName &&
+          !name.starts_with(kStatusFileName)) {
+        return make_input_error("--output-dir: {} has {}, which is not from a merger",
                                 directory.string(), name);
       }
     }
@@ -173,6 +174,9 @@ Result<std::optional<SliceManifest>> SliceStore::read_with_data(
   if (std::error_code error;
       manifest && file_size(directory_ / get_data_name(slice_index, manifest->data), error) !=
                       manifest->data.size) {
+    if (error && error != std::errc::no_such_file_or_directory) {
+      return make_failure("cannot examine the data of {}: {}", path.string(), error.message());
+    }
     return make_input_error("the data of {} is missing or truncated", path.string());
   }
   return manifest;

@@ -53,7 +53,7 @@ class TemporaryData {
 /// This merger's output directory. Thread-safe, if one thread at a time uses each slice.
 class SliceStore {
  public:
-  /// Creates and locks the directory. Refuses one that has other files but no settings.
+  /// Creates and locks the directory. Refuses a new one that has other files.
   [[nodiscard]] static Result<SliceStore> open_directory(const std::filesystem::path& directory);
 
   [[nodiscard]] Result<std::optional<StreamSettings>> read_settings() const;

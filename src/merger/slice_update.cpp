@@ -255,7 +255,7 @@ Result<SliceOutcome> update_slice(const SliceJob& job, std::span<const StreamSou
   // A peer may just have replaced the data that could not be read, so each attempt starts again.
   std::set<std::pair<std::size_t, std::uint64_t>> unreadable_data;
   while (true) {
-    RevisionList list = io.fetch_revisions();
+    CURLEW_ASSIGN_OR_RETURN(RevisionList list, io.fetch_revisions());
     const std::size_t ignored_count = std::erase_if(list.revisions, [&](const auto& revision) {
       return unreadable_data.contains({revision.merger_index, revision.manifest.data.id});
     });

@@ -98,7 +98,7 @@ class SliceIo {
  public:
   virtual ~SliceIo() = default;
 
-  [[nodiscard]] virtual RevisionList fetch_revisions() = 0;
+  [[nodiscard]] virtual Result<RevisionList> fetch_revisions() = 0;
   /// Makes the revision's data a local input. Returns why it cannot be read, or an empty string.
   [[nodiscard]] virtual Result<std::string> load_data(const StoredRevision& revision) = 0;
   /// For JobKind::kNew, first waits for the sources that are about to complete the slice.

@@ -68,5 +68,16 @@ TEST_F(SliceSchedulerTest, TakesAnEqualShareOfAPeerThatIsDeadStalledCutOffOrMisc
   }
 }
 
+TEST(SliceSchedulerClockTest, WrongSystemClockNeitherExpiresSlicesNorSealsFutureOnes) {
+  SliceScheduler scheduler(
+      {.grid = kGrid, .slices = {kFirstSlice, kStreamLimit}, .retention_ns = 10 * kGrid.length_ns},
+      1);
+  const SourceListing listing{.watermark_ns = kStartNs + 30 * kGrid.length_ns};
+  scheduler.observe_source(0, &listing);
+  scheduler.advance_time(2 * kStartNs);
+  EXPECT_EQ(scheduler.get_oldest_used_slice(), kFirstSlice + 20);
+  EXPECT_LE(scheduler.count_queued_slices(JobKind::kNew), 150);
+}
+
 }  // namespace
 }  // namespace curlew::stream_model

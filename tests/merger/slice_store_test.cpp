@@ -106,7 +106,7 @@ TEST_F(SliceStoreTest, RefusesASecondMergerAndADirectoryWithOtherFiles) {
               testing::HasSubstr("another merger uses"));
   ASSERT_TRUE(store_revision(1));
   EXPECT_THAT(SliceStore::open_directory(get_path("slices")).error().message,
-              testing::HasSubstr("no settings of a merger"));
+              testing::HasSubstr("which is not from a merger"));
 }
 
 }  // namespace

@@ -9,7 +9,7 @@ using testing::Return;
 
 class MockSliceIo : public SliceIo {
  public:
-  MOCK_METHOD(RevisionList, fetch_revisions, (), (override));
+  MOCK_METHOD(Result<RevisionList>, fetch_revisions, (), (override));
   MOCK_METHOD(Result<std::string>, load_data, (const StoredRevision&), (override));
   MOCK_METHOD(std::vector<Result<SourceListing>>, list_sources, (std::span<const std::size_t>),
               (override));

@@ -65,7 +65,7 @@ class World {
     Io(World& world, std::size_t index, const SliceJob& job)
         : world_(world), index_(index), job_(job) {}
 
-    RevisionList fetch_revisions() override {
+    Result<RevisionList> fetch_revisions() override {
       RevisionList list;
       for (std::size_t count = 0; count < world_.mergers_.size(); ++count) {
         const std::size_t index = (index_ + count) % world_.mergers_.size();

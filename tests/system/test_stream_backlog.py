@@ -55,12 +55,12 @@ def test_slice_far_above_the_memory_limit_is_merged_within_it(tmp_path: Path) ->
 
 def test_retention_deletes_slices_and_the_reader_says_so(tmp_path: Path) -> None:
     generate_sources(tmp_path, 1000, "1s")
-    arguments = list_arguments(tmp_path, "--to", START_NS + 10**9)
+    arguments = list_arguments(tmp_path, "--slice-length=10ms", "--to", START_NS + 20_000_000)
     assert run_program("curlewctl", *arguments).returncode == 0
     slices = tmp_path / "output/slices"
     assert len(list(slices.glob("*/*.manifest"))) == 2
     with start_program("curlewctl", *list_arguments(tmp_path, "--retention=1s")):
-        group = slices / str(START_NS // 500_000_000 // 1000)
+        group = slices / str(START_NS // 10_000_000 // 1000)
         wait_until(lambda: not group.exists(), "the deletion of expired slices")
     result = run_program("curlewctl", "follow", "--merger", slices.parent, "--from", START_NS)
     assert result.returncode == 2

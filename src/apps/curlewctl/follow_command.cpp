@@ -1,3 +1,4 @@
+#include <fcntl.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -12,6 +13,8 @@
 
 namespace curlew {
 namespace {
+
+constexpr int kPipeSize = 1 << 20;
 
 struct FollowArguments {
   std::optional<std::string> from_time;
@@ -91,6 +94,7 @@ Result<int> follow_stream(FollowArguments& arguments, bool use_json) {
   CURLEW_ASSIGN_OR_RETURN(auto follower, StreamFollower::open_stream(arguments.options));
   const auto record = arguments.has_wide_records ? NpyRecord::kWithEstimates : NpyRecord::kDefault;
   const FileDescriptor standard_output(::dup(STDOUT_FILENO));
+  ::fcntl(STDOUT_FILENO, F_SETPIPE_SZ, kPipeSize);  // It fails unless the output is a pipe.
   StreamPrinter printer(
       format, record, {arguments.options.from_ns.value_or(0), arguments.options.to_ns},
       [&](std::string_view bytes) {
