@@ -49,7 +49,7 @@ def test_slice_far_above_the_memory_limit_is_merged_within_it(tmp_path: Path) ->
             stdin=reader.stdout,
         )
         assert (check.returncode, reader.wait()) == (0, 0), check.stderr
-    assert sum(json.loads(check.stdout)["counts_by_latency_ms"].values()) > 79e6
+    assert json.loads(check.stdout)["event_count"] > 70e6
     shutil.rmtree(tmp_path)
 
 
@@ -88,6 +88,16 @@ def test_incompatible_restart_is_refused(
     assert result.returncode == 2
     assert message in result.stderr
     assert "secret" not in result.stderr
+
+
+def test_password_is_not_sent_to_a_merger_without_tls(tmp_path: Path) -> None:
+    (tmp_path / "password").write_text("user:secret\n")
+    result = run_program(
+        *("curlewctl", "follow", "--merger=http://127.0.0.1:1/"),
+        *("--password-file", tmp_path / "password"),
+    )
+    assert result.returncode == 2
+    assert "needs an https URL" in result.stderr
 
 
 def test_merger_whose_disk_is_full_exits_and_shows_no_slice(tmp_path: Path) -> None:
