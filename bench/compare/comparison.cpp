@@ -99,7 +99,7 @@ Result<std::vector<Score>> run_comparison(sim::Scenario scenario,
     }
     const RunPlan plan{scenario,
                        describe_run(scenario, "compare", participant.name),
-                       {0, host_count - 1},
+                       sim::HostRange{0, host_count - 1},
                        start_time,
                        clock};
     CURLEW_ASSIGN_OR_RETURN(fleets.emplace_back(), Fleet::create_fleet(plan, options.recorder));

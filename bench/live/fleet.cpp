@@ -110,11 +110,12 @@ Result<> Fleet::start_network(const ShardLayout& layout, const InterfaceFactory&
 }
 
 void Fleet::start_hosts(const HostFactory& make_host) {
-  const sim::HostRange hosts = context_.plan.hosts;
+  const sim::HostSet& hosts = context_.plan.hosts;
   std::vector<TaskList> groups(std::min(hosts.get_host_count(), kMaxHostThreadCount));
   // Events select ranges of hosts, so interleaving spreads each event over all threads.
-  for (std::size_t index = hosts.first; index <= hosts.last; ++index) {
-    groups[index % groups.size()].push_back(make_host(index, describe_environment(index)));
+  for (const std::size_t index : hosts.get_indexes()) {
+    groups[hosts.get_offset(index) % groups.size()].push_back(
+        make_host(index, describe_environment(index)));
   }
   for (TaskList& group : groups) {
     threads_.push_back(start_task_thread(context_, std::move(group)));

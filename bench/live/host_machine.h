@@ -43,7 +43,7 @@ class HostMachine {
   std::shared_ptr<const CheckedClock> clock_;
 };
 
-/// One shard's machines, from its first host on.
+/// One shard's machines, by their offsets in its HostSet.
 using HostMachines = std::vector<std::unique_ptr<HostMachine>>;
 
 }  // namespace curlew

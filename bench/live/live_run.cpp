@@ -66,7 +66,7 @@ sim::ScenarioTime select_hand_over_time(const sim::Scenario& scenario, const Sha
   return std::max(scenario.warmup - lead_time, 0ns);
 }
 
-Result<HandOver> prepare_hand_over(const sim::Scenario& scenario, sim::HostRange hosts,
+Result<HandOver> prepare_hand_over(const sim::Scenario& scenario, const sim::HostSet& hosts,
                                    sim::ScenarioTime time) {
   HandOver hand_over{.time = time, .machines = HostMachines(hosts.get_host_count())};
   while (hand_over.server_sockets.size() < scenario.servers.size()) {
@@ -86,7 +86,7 @@ Result<HandOver> prepare_hand_over(const sim::Scenario& scenario, sim::HostRange
   WorkerPool(count_available_cores())
       .run_tasks(hosts.get_host_count(), [&](std::size_t offset, std::size_t /*worker_index*/) {
         hand_over.machines[offset] =
-            std::make_unique<HostMachine>(scenario, hosts.first + offset, hand_over.time);
+            std::make_unique<HostMachine>(scenario, hosts.get_indexes()[offset], hand_over.time);
       });
   return hand_over;
 }
@@ -94,8 +94,8 @@ Result<HandOver> prepare_hand_over(const sim::Scenario& scenario, sim::HostRange
 RunDescription describe_live_run(const sim::Scenario& scenario, const ShardLayout& layout) {
   RunDescription description = describe_run(scenario, "live");
   for (std::size_t index = 0; index < layout.get_shard_count(); ++index) {
-    const sim::HostRange hosts = layout.get_hosts(index);
-    description.shards.push_back({static_cast<std::uint32_t>(hosts.first),
+    const sim::HostSet hosts = layout.get_hosts(index);
+    description.shards.push_back({static_cast<std::uint32_t>(hosts.get_indexes().front()),
                                   static_cast<std::uint32_t>(hosts.get_host_count())});
   }
   return description;
@@ -135,7 +135,7 @@ Result<> start_daemons(Fleet& fleet, const ShardLayout& layout, HandOver& hand_o
                                  std::move(hand_over.server_sockets[index]));
   }));
   fleet.start_hosts([&](std::size_t host_index, HostEnvironment environment) {
-    const std::size_t offset = host_index - context.plan.hosts.first;
+    const std::size_t offset = context.plan.hosts.get_offset(host_index);
     return make_live_host(context, host_index, std::move(environment), *hand_over.machines[offset],
                           std::move(hand_over.states[offset]));
   });
@@ -180,7 +180,7 @@ Result<Score> run_live_cluster(const sim::Scenario& scenario, const ShardOptions
   CURLEW_ASSIGN_OR_RETURN(
       const ShardLayout layout,
       ShardLayout::create_layout(scenario, options.shard_index, options.peers, options.weights));
-  const sim::HostRange hosts = layout.get_hosts(options.shard_index);
+  const sim::HostSet hosts = layout.get_hosts(options.shard_index);
   CURLEW_RETURN_IF_ERROR(prepare_machine(scenario, hosts.get_host_count()));
   const RunDescription description = describe_live_run(scenario, layout);
   CURLEW_ASSIGN_OR_RETURN(

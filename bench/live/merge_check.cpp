@@ -29,7 +29,7 @@ class EventSampler final : public ScheduledTask {
   EventSampler(const RunPlan& plan, EventRecorders recorders)
       : plan_(plan),
         recorders_(std::move(recorders)),
-        random_(plan.scenario.seed, sim::RandomStream::kProbe, plan.hosts.first, 1),
+        random_(plan.scenario.seed, sim::RandomStream::kProbe, plan.hosts.get_indexes().front(), 1),
         next_time_(plan.scenario.warmup) {}
 
   [[nodiscard]] sim::ScenarioTime get_next_time() const override { return next_time_; }

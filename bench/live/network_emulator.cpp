@@ -1,7 +1,5 @@
 #include "bench/live/network_emulator.h"
 
-#include <poll.h>
-
 #include <algorithm>
 #include <functional>
 #include <map>
@@ -9,6 +7,7 @@
 
 #include "bench/emulation/relay_page.h"
 #include "bench/emulation/tunnel_packet.h"
+#include "bench/live/emulator_wait.h"
 #include "bench/live/request_window.h"
 #include "bench/sim/network_path.h"
 #include "bench/sim/server_queue.h"
@@ -23,9 +22,6 @@ using sim::ScenarioTime;
 /// A request enters the queue this long after its modelled arrival, so that requests which the
 /// network emulator receives out of order enter it in order.
 constexpr Duration kReorderWindow = 1ms;
-
-/// The longest wait between two checks for a stop request.
-constexpr Duration kMaxPollTimeout = 50ms;
 
 /// Traffic counts are recorded this often, so that an interrupted run has them too.
 constexpr Duration kTrafficInterval = 1s;
@@ -58,7 +54,7 @@ RequestWindow make_request_window(const RunPlan& plan, const HostInterface& host
   return RequestWindow(
       {.outstanding_count = std::max(kMaxOutstandingCount * host_count / fleet_size, 1UL),
        .queued_count = std::max(kMaxQueuedCountPerHost * host_count, kMaxOutstandingCount),
-       // Kernel timestamps would include the wait for a full bundle.
+       // Kernel timestamps would include the wait for the bundle.
        .bundled_count = hosts.can_delay_departure() ? kMaxBundledCount : 1});
 }
 
@@ -103,7 +99,7 @@ class NetworkEmulator {
     if (scenario.servers[server.server_index].is_relay()) {
       relay_uptime_.emplace(scenario, server.server_index);
     }
-    for (std::size_t index = plan_.hosts.first; index <= plan_.hosts.last; ++index) {
+    for (const std::size_t index : plan_.hosts.get_indexes()) {
       if (scenario.servers[server.server_index].serves_site(scenario.get_site_index(index))) {
         paths_.emplace(index, Path{.network = {scenario, index, server.server_index},
                                    .server = {scenario, index, server.server_index}});
@@ -118,15 +114,11 @@ class NetworkEmulator {
     }
     descriptors.push_back({.fd = server_socket_.get_descriptor(), .events = POLLIN});
     while (!stop_token.stop_requested()) {
-      Duration wait_time = process_due_packets();
-      if (window_.has_queued_requests()) {
-        wait_time = std::min(wait_time, RequestWindow::kBundleDelay);
-      }
-      const timespec timeout{.tv_nsec = wait_time.count()};
-      if (ppoll(descriptors.data(), descriptors.size(), &timeout, nullptr) > 0) {
-        receive_packets(descriptors);
-      }
+      const bool has_backlog = receive_packets(descriptors);
+      const Duration wait_time = process_due_packets();
       send_requests();
+      wait_for_packets(plan_, descriptors, has_backlog ? 0ns : wait_time,
+                       hosts_.can_delay_departure());
       if (plan_.clock.read_time() >= traffic_time_ + kTrafficInterval) {
         record_traffic();
       }
@@ -136,13 +128,17 @@ class NetworkEmulator {
   }
 
  private:
-  void receive_packets(std::span<const pollfd> descriptors) {
+  /// Returns whether a socket may have further datagrams.
+  bool receive_packets(std::span<const pollfd> descriptors) {
+    bool has_backlog = false;
     const std::span<const UdpSocket> sockets = hosts_.get_sockets();
     for (std::size_t index = 0; index < sockets.size(); ++index) {
       if (descriptors[index].revents == 0) {
         continue;
       }
-      for (const ReceivedDatagram& datagram : request_batch_.receive_datagrams(sockets[index])) {
+      const std::span datagrams = request_batch_.receive_datagrams(sockets[index]);
+      has_backlog |= datagrams.size() == kRequestBatchSize;
+      for (const ReceivedDatagram& datagram : datagrams) {
         const std::optional<HostRequest> request = hosts_.decode_request(index, datagram);
         if (request && paths_.contains(request->host_index)) {
           paths_.at(request->host_index).host_address = datagram.sender;
@@ -151,13 +147,16 @@ class NetworkEmulator {
       }
     }
     if (descriptors.back().revents != 0) {
-      for (const ReceivedDatagram& datagram : reply_batch_.receive_datagrams(server_socket_)) {
+      const std::span datagrams = reply_batch_.receive_datagrams(server_socket_);
+      has_backlog |= datagrams.size() == kDueBatchSize;
+      for (const ReceivedDatagram& datagram : datagrams) {
         if (datagram.sender == server_.get_address()) {
           std::ranges::for_each(split_bundle(datagram.bytes),
                                 std::bind_front(&NetworkEmulator::receive_reply, this));
         }
       }
     }
+    return has_backlog;
   }
 
   void schedule_request(const HostRequest& request) {
@@ -187,11 +186,11 @@ class NetworkEmulator {
   Duration process_due_packets() {
     for (std::size_t count = 0; count < kDueBatchSize; ++count) {
       if (pending_packets_.empty()) {
-        return kMaxPollTimeout;
+        return Duration::max();
       }
       const Duration lag = plan_.clock.read_time() - pending_packets_.begin()->first;
       if (lag < 0ns) {
-        return std::min(-lag, kMaxPollTimeout);
+        return -lag;
       }
       const Packet packet = std::move(pending_packets_.extract(pending_packets_.begin()).mapped());
       if (packet.stage == Stage::kRequest) {
@@ -247,8 +246,7 @@ class NetworkEmulator {
       id = {packet.host_index, packet.departure_time};
       expected_reply_count_ += is_reply_counted(packet.departure_time) ? 1 : 0;
     }
-    window_.enqueue_request(id, datagram_, plan_.clock.read_time());
-    send_requests();
+    window_.enqueue_request(id, datagram_);
   }
 
   void send_requests() {
@@ -337,8 +335,8 @@ class NetworkEmulator {
       tally.record_metric("dropped_packet_count", drop_count, MetricMerge::kSum);
       if (exceeds_miss_limit(drop_count, expected_reply_count_)) {
         tally.record_invalid_reason(fmt::format(
-            "hosts {}-{} lost {} of {} exchanges with server {} at {}, outside the scenario",
-            plan_.hosts.first, plan_.hosts.last, drop_count, reply_count_ + drop_count,
+            "the shard of host {} lost {} of {} exchanges with server {} at {}, outside the scenario",
+            plan_.hosts.get_indexes().front(), drop_count, reply_count_ + drop_count,
             plan_.scenario.servers[server_.server_index].name, server_.get_address().to_string()));
       }
     });

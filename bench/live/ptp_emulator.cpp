@@ -1,20 +1,18 @@
 #include "bench/live/ptp_emulator.h"
 
-#include <poll.h>
-
 #include <algorithm>
 #include <map>
 #include <set>
 
+#include "bench/live/emulator_wait.h"
 #include "bench/simulate/ptp_network.h"
 
 namespace curlew {
 namespace {
 
-/// The longest wait between two checks for a stop request.
-constexpr Duration kMaxPtpWait = std::chrono::milliseconds{50};
 /// The socket is read after this many events.
 constexpr std::size_t kPtpBatchSize = 256;
+constexpr std::size_t kPtpRequestBatchSize = kPtpBatchSize / 8;
 
 class PtpEmulator {
  public:
@@ -25,7 +23,7 @@ class PtpEmulator {
     const auto to_ticks = [](sim::ScenarioTime time) {
       return static_cast<CounterTicks>(time.count());
     };
-    for (std::size_t index = context.plan.hosts.first; index <= context.plan.hosts.last; ++index) {
+    for (const std::size_t index : context.plan.hosts.get_indexes()) {
       const std::vector indexes = scenario.get_server_indexes(scenario.get_site_index(index));
       if (const auto match = std::ranges::find(indexes, server_index); match != indexes.end()) {
         clients_.emplace(index, Client{static_cast<std::size_t>(match - indexes.begin()),
@@ -39,12 +37,12 @@ class PtpEmulator {
   void serve_hosts(const std::stop_token& stop_token) {
     const UdpSocket& socket = hosts_.get_sockets().front();
     while (!stop_token.stop_requested()) {
-      const timespec timeout{.tv_nsec = run_due_events().count()};
-      if (pollfd entry{socket.get_descriptor(), POLLIN}; ppoll(&entry, 1, &timeout, nullptr) > 0) {
-        for (const ReceivedDatagram& datagram : batch_.receive_datagrams(socket)) {
-          receive_request(datagram);
-        }
-      }
+      const std::span datagrams = batch_.receive_datagrams(socket);
+      std::ranges::for_each(datagrams, std::bind_front(&PtpEmulator::receive_request, this));
+      const Duration wait_time = run_due_events();
+      pollfd descriptor{socket.get_descriptor(), POLLIN};
+      wait_for_packets(context_.plan, {&descriptor, 1},
+                       datagrams.size() == kPtpRequestBatchSize ? Duration{} : wait_time, true);
     }
     context_.update_tally([&](Tally& tally) {
       tally.merge_from(tally_);
@@ -85,7 +83,7 @@ class PtpEmulator {
       const sim::ScenarioTime due_time =
           due_times_.empty() ? sim::kNever : due_times_.begin()->first;
       if (due_time > now) {
-        return std::min(due_time, now + kMaxPtpWait) - now;
+        return due_time == sim::kNever ? Duration::max() : due_time - now;
       }
       const std::size_t host_index = due_times_.extract(due_times_.begin()).value().second;
       PtpNetwork& network = clients_.at(host_index).network;
@@ -126,7 +124,7 @@ class PtpEmulator {
   RunContext& context_;
   HostInterface& hosts_;
   Tally tally_;
-  ReceiveBatch batch_{kPtpBatchSize / 8};
+  ReceiveBatch batch_{kPtpRequestBatchSize};
   /// By host index.
   std::map<std::size_t, Client> clients_;
   /// Each client's next event, with its host index.

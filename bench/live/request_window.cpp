@@ -6,9 +6,8 @@
 
 namespace curlew {
 
-void RequestWindow::enqueue_request(std::optional<RequestId> id, Bytes packet,
-                                    sim::ScenarioTime now) {
-  queued_.push_back({id, std::move(packet), now + kBundleDelay});
+void RequestWindow::enqueue_request(std::optional<RequestId> id, Bytes packet) {
+  queued_.push_back({id, std::move(packet)});
   if (queued_.size() > limits_.queued_count) {
     queued_.pop_front();
   }
@@ -18,8 +17,7 @@ std::optional<Bytes> RequestWindow::take_bundle(sim::ScenarioTime now) {
   while (!outstanding_.empty() && outstanding_.front().deadline <= now) {
     outstanding_.pop_front();
   }
-  if (queued_.empty() || outstanding_.size() >= limits_.outstanding_count ||
-      (queued_.size() < limits_.bundled_count && now < queued_.front().deadline)) {
+  if (queued_.empty() || outstanding_.size() >= limits_.outstanding_count) {
     return std::nullopt;
   }
   Bytes bundle;

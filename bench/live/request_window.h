@@ -21,9 +21,6 @@ class RequestWindow {
   /// The host index and the departure time, which a reply repeats.
   using RequestId = std::pair<std::size_t, sim::ScenarioTime>;
 
-  /// A partial bundle waits this long for further requests.
-  static constexpr Duration kBundleDelay = std::chrono::milliseconds{5};
-
   /// Numbers of requests.
   struct Limits {
     std::size_t outstanding_count = 0;
@@ -33,13 +30,11 @@ class RequestWindow {
 
   explicit RequestWindow(const Limits& limits) : limits_(limits) {}
 
-  [[nodiscard]] bool has_queued_requests() const { return !queued_.empty(); }
-
   /// Drops the oldest queued request if the queue is full. A request without an `id` expects no
   /// reply, and takes no slot.
-  void enqueue_request(std::optional<RequestId> id, Bytes packet, sim::ScenarioTime now);
+  void enqueue_request(std::optional<RequestId> id, Bytes packet);
 
-  /// Returns a bundle of the oldest requests if it is due and a slot is free. The caller must send
+  /// Returns a bundle of the oldest requests if a slot is free. The caller must send
   /// it.
   [[nodiscard]] std::optional<Bytes> take_bundle(sim::ScenarioTime now);
 
@@ -50,7 +45,6 @@ class RequestWindow {
   struct QueuedRequest {
     std::optional<RequestId> id;
     Bytes packet;
-    sim::ScenarioTime deadline;
   };
   struct OutstandingRequest {
     RequestId id;

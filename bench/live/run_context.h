@@ -8,6 +8,7 @@
 #include "bench/live/run_clock.h"
 #include "bench/score/run_description.h"
 #include "bench/score/tally.h"
+#include "bench/sim/host_set.h"
 #include "bench/sim/scenario.h"
 #include "common/result.h"
 
@@ -17,7 +18,7 @@ namespace curlew {
 struct RunPlan {
   sim::Scenario scenario;
   RunDescription description;
-  sim::HostRange hosts;
+  sim::HostSet hosts;
   /// When the daemons first start.
   sim::ScenarioTime daemon_start_time{};
   RunClock clock;

@@ -35,7 +35,7 @@ sim::ScenarioTime ScoredHost::get_next_time() const {
 
 sim::ScenarioTime ScoredHost::get_start_time() const {
   const RunPlan& plan = context.plan;
-  const Duration delay = kDaemonStartInterval * (host_index - plan.hosts.first);
+  const Duration delay = kDaemonStartInterval * plan.hosts.get_offset(host_index);
   return std::min({plan.daemon_start_time + delay, get_fault_time(), plan.scenario.warmup});
 }
 
@@ -45,10 +45,10 @@ void ScoredHost::schedule_preparation(sim::ScenarioTime now) {
   preparation_time_ = sim::kNever;
   if (condition.is_daemon_down && get_fault_time() != sim::kNever &&
       faults_[next_fault_index_].kind == HostFaultKind::kStart) {
-    const sim::HostRange hosts = context.plan.hosts;
+    const sim::HostSet& hosts = context.plan.hosts;
     const Duration downtime = get_fault_time() - now;
     preparation_time_ =
-        now + downtime / 4 + downtime / (2 * hosts.get_host_count()) * (host_index - hosts.first);
+        now + downtime / 4 + downtime / (2 * hosts.get_host_count()) * hosts.get_offset(host_index);
   }
 }
 

@@ -47,7 +47,7 @@ Result<> check_peer_pair(const SocketAddress& first, const SocketAddress& second
   return {};
 }
 
-Result<std::vector<std::size_t>> divide_hosts(std::size_t host_count, std::size_t shard_count,
+Result<std::vector<std::vector<std::size_t>>> divide_hosts(std::size_t host_count, std::size_t shard_count,
                                               std::vector<std::uint16_t> weights) {
   if (shard_count > host_count) {
     return make_input_error("--peers: {} shards need at least as many hosts, got {}", shard_count,
@@ -61,16 +61,25 @@ Result<std::vector<std::size_t>> divide_hosts(std::size_t host_count, std::size_
                             shard_count, weights.size());
   }
   const std::size_t total_weight = std::accumulate(weights.begin(), weights.end(), 0UL);
-  std::vector<std::size_t> boundaries{0};
-  for (std::size_t weight_sum = 0; const std::uint16_t weight : weights) {
-    weight_sum += weight;
-    if (weight == 0 || weight_sum * host_count / total_weight == boundaries.back()) {
-      return make_input_error("--weights: shard {} gets none of the {} hosts",
-                              boundaries.size() - 1, host_count);
+  // A shard's turns are evenly spaced in (0, 1), and the hosts follow the order of all turns.
+  std::vector<std::pair<double, std::size_t>> turns;
+  for (std::size_t index = 0, weight_sum = 0; index < shard_count; ++index) {
+    weight_sum += weights[index];
+    const std::size_t turn_count =
+        weights[index] == 0 ? 0 : weight_sum * host_count / total_weight - turns.size();
+    if (turn_count == 0) {
+      return make_input_error("--weights: shard {} gets none of the {} hosts", index, host_count);
     }
-    boundaries.push_back(weight_sum * host_count / total_weight);
+    for (std::size_t turn = 0; turn < turn_count; ++turn) {
+      turns.emplace_back((static_cast<double>(turn) + 0.5) / static_cast<double>(turn_count), index);
+    }
   }
-  return boundaries;
+  std::ranges::sort(turns);
+  std::vector<std::vector<std::size_t>> host_indexes(shard_count);
+  for (std::size_t host_index = 0; host_index < host_count; ++host_index) {
+    host_indexes[turns[host_index].second].push_back(host_index);
+  }
+  return host_indexes;
 }
 
 }  // namespace
@@ -88,7 +97,7 @@ Result<ShardLayout> ShardLayout::create_layout(const sim::Scenario& scenario,
                                                std::vector<std::uint16_t> weights) {
   ShardLayout layout(scenario, shard_index);
   CURLEW_ASSIGN_OR_RETURN(
-      layout.host_boundaries_,
+      layout.host_indexes_,
       divide_hosts(scenario.get_host_count(), std::max(peers.size(), 1UL), std::move(weights)));
   const std::size_t port_count = 1 + 2 * scenario.servers.size();
   for (const std::string& peer : peers) {
@@ -106,10 +115,6 @@ Result<ShardLayout> ShardLayout::create_layout(const sim::Scenario& scenario,
                             layout.get_shard_count(), shard_index);
   }
   return layout;
-}
-
-sim::HostRange ShardLayout::get_hosts(std::size_t shard_index) const {
-  return {host_boundaries_[shard_index], host_boundaries_[shard_index + 1] - 1};
 }
 
 std::size_t ShardLayout::get_server_shard(std::size_t server_index) const {

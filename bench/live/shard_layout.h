@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "bench/sim/host_set.h"
 #include "bench/sim/scenario.h"
 #include "platform/udp/socket_address.h"
 
@@ -25,7 +26,10 @@ class ShardLayout {
 
   [[nodiscard]] std::size_t get_own_index() const { return own_index_; }
   [[nodiscard]] std::size_t get_shard_count() const { return base_addresses_.size(); }
-  [[nodiscard]] sim::HostRange get_hosts(std::size_t shard_index) const;
+  /// The shards take hosts in turns, so each has its share of every site and of every fault.
+  [[nodiscard]] sim::HostSet get_hosts(std::size_t shard_index) const {
+    return sim::HostSet(host_indexes_[shard_index]);
+  }
   /// Every shard runs every relay, whose clock page is in the time frame of its machine.
   [[nodiscard]] std::size_t get_server_shard(std::size_t server_index) const;
 
@@ -39,8 +43,8 @@ class ShardLayout {
   [[nodiscard]] SocketAddress offset_address(std::size_t shard_index,
                                              std::size_t port_offset) const;
 
-  /// The first host of each shard, and then the host count.
-  std::vector<std::size_t> host_boundaries_;
+  /// By shard index.
+  std::vector<std::vector<std::size_t>> host_indexes_;
   /// By server index.
   std::vector<bool> is_relay_;
   std::size_t own_index_;

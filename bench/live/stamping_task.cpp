@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "bench/simulate/worker_pool.h"
+
 namespace curlew {
 namespace {
 
@@ -101,14 +103,14 @@ class StampingTask final : public ScheduledTask {
 
 TaskList make_stamping_tasks(RunContext& context, const HostMachines& machines) {
   const std::size_t task_count =
-      std::clamp<std::size_t>(std::min(std::thread::hardware_concurrency() / kCoresPerStampingHost,
+      std::clamp<std::size_t>(std::min(count_available_cores() / kCoresPerStampingHost,
                                        machines.size() / kHostsPerStampingHost),
                               1, kMaxStampingHostCount);
   TaskList tasks;
   for (std::size_t index = 0; index < task_count; ++index) {
     const std::size_t offset = (2 * index + 1) * machines.size() / (2 * task_count);
     tasks.push_back(std::make_unique<StampingTask>(context, *machines[offset],
-                                                   context.plan.hosts.first + offset));
+                                                   context.plan.hosts.get_indexes()[offset]));
   }
   return tasks;
 }

@@ -79,7 +79,7 @@ class TunnelInterface final : public HostInterface {
   }
 
   [[nodiscard]] const HostMachine& get_machine(std::size_t host_index) const {
-    return *machines_[host_index - plan_.hosts.first];
+    return *machines_[plan_.hosts.get_offset(host_index)];
   }
 
   const RunPlan& plan_;

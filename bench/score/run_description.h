@@ -32,7 +32,7 @@ struct FaultDescription {
   bool operator==(const FaultDescription&) const = default;
 };
 
-/// The hosts that one bench process runs.
+/// The hosts that one bench process runs. They need not be consecutive.
 struct ShardDescription {
   std::uint32_t first_host_index = 0;
   std::uint32_t host_count = 0;

@@ -60,11 +60,11 @@ class ShardReader {
   ShardReader(const RunDescription& run, std::uint32_t shard_index, Tally& tally,
               StorageSummary& storage)
       : run_(run), tally_(tally), storage_(storage) {
-    const ShardDescription shard = list_shards(run)[shard_index];
-    name_ = shard.host_count == 0
-                ? fmt::format("shard {}", shard_index)
-                : fmt::format("shard {} (hosts {}-{})", shard_index, shard.first_host_index,
-                              shard.first_host_index + shard.host_count - 1);
+    const std::uint32_t host_count = list_shards(run)[shard_index].host_count;
+    name_ = fmt::format("shard {}", shard_index);
+    if (host_count > 0) {
+      name_ += fmt::format(" ({} of {} hosts)", host_count, count_hosts(run));
+    }
   }
 
   /// `batch` is empty if no copy is intact.

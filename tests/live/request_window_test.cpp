@@ -15,7 +15,7 @@ using HostIndexes = std::vector<std::size_t>;
 /// The size of each packet is its host index.
 void enqueue_requests(RequestWindow& window, std::size_t host_count) {
   for (std::size_t index = 0; index < host_count; ++index) {
-    window.enqueue_request(RequestWindow::RequestId{index, 0ns}, Bytes(index), 0ns);
+    window.enqueue_request(RequestWindow::RequestId{index, 0ns}, Bytes(index));
   }
 }
 
@@ -50,7 +50,7 @@ TEST(RequestWindowTest, TimeoutFreesSlots) {
 
 TEST(RequestWindowTest, RequestWithoutExpectedReplyTakesNoSlot) {
   RequestWindow window({.outstanding_count = 1, .queued_count = 10});
-  window.enqueue_request(std::nullopt, Bytes(7), 0ns);
+  window.enqueue_request(std::nullopt, Bytes(7));
   enqueue_requests(window, 2);
   EXPECT_EQ(take_requests(window), (HostIndexes{7, 0}));
 }
@@ -61,11 +61,11 @@ TEST(RequestWindowTest, FullQueueDropsTheOldestRequest) {
   EXPECT_EQ(take_requests(window), (HostIndexes{3, 4}));
 }
 
-TEST(RequestWindowTest, PartialBundleWaitsForItsDelay) {
+TEST(RequestWindowTest, BundleHasAtMostTheBundledCount) {
   RequestWindow window({.outstanding_count = 10, .queued_count = 10, .bundled_count = 3});
   enqueue_requests(window, 5);
-  EXPECT_EQ(take_requests(window), (HostIndexes{0, 1, 2}));
-  EXPECT_EQ(take_requests(window, RequestWindow::kBundleDelay), (HostIndexes{3, 4}));
+  EXPECT_EQ(split_bundle(window.take_bundle(0ns).value()).size(), 3U);
+  EXPECT_EQ(take_requests(window), (HostIndexes{3, 4}));
 }
 
 TEST(BundleTest, TruncatedBundleHasNoPackets) {

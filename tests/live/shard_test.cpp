@@ -17,10 +17,9 @@ Result<ShardLayout> create_layout(std::size_t shard_index, const std::vector<std
 
 TEST(ShardLayoutTest, DividesHostsServersAndPorts) {
   const ShardLayout layout = create_layout(1, {"127.0.0.1", "127.0.0.2:900", "127.0.0.3"}).value();
-  EXPECT_EQ(layout.get_hosts(0).first, 0U);
-  EXPECT_EQ(layout.get_hosts(1).first, layout.get_hosts(0).last + 1);
-  EXPECT_EQ(layout.get_hosts(2).first, layout.get_hosts(1).last + 1);
-  EXPECT_EQ(layout.get_hosts(2).last, 7U);
+  EXPECT_THAT(layout.get_hosts(0).get_indexes(), testing::ElementsAre(2, 5));
+  EXPECT_THAT(layout.get_hosts(1).get_indexes(), testing::ElementsAre(0, 3, 6));
+  EXPECT_THAT(layout.get_hosts(2).get_indexes(), testing::ElementsAre(1, 4, 7));
   EXPECT_EQ(layout.get_server_address(2).to_string(), "127.0.0.2:905");
   EXPECT_EQ(layout.get_server_address(5).to_string(), "127.0.0.3:12311");
   EXPECT_EQ(layout.get_emulator_address(5).to_string(), "127.0.0.2:912");
@@ -29,9 +28,8 @@ TEST(ShardLayoutTest, DividesHostsServersAndPorts) {
 TEST(ShardLayoutTest, DividesHostsByWeight) {
   const std::vector<std::string> peers{"127.0.0.1", "127.0.0.2"};
   const ShardLayout layout = create_layout(0, peers, {1, 3}).value();
-  EXPECT_EQ(layout.get_hosts(0).get_host_count(), 2U);
-  EXPECT_EQ(layout.get_hosts(1).first, 2U);
-  EXPECT_EQ(layout.get_hosts(1).last, 7U);
+  EXPECT_THAT(layout.get_hosts(0).get_indexes(), testing::ElementsAre(1, 5));
+  EXPECT_THAT(layout.get_hosts(1).get_indexes(), testing::ElementsAre(0, 2, 3, 4, 6, 7));
   EXPECT_THAT(create_layout(0, peers, {1}).error().message, HasSubstr("expected 2 values"));
   EXPECT_THAT(create_layout(0, peers, {0, 0}).error().message, HasSubstr("shard 0 gets none"));
   EXPECT_THAT(create_layout(0, peers, {1, 9}).error().message, HasSubstr("shard 0 gets none"));

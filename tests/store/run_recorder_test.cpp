@@ -75,7 +75,7 @@ class RunRecorderTest : public testing::Test {
   }
 
   static void expect_lost_batch(const Score& score, const std::string& description) {
-    EXPECT_THAT(score.storage.lost_batches, ElementsAre("shard 0 (hosts 0-3): " + description));
+    EXPECT_THAT(score.storage.lost_batches, ElementsAre("shard 0 (4 of 4 hosts): " + description));
     EXPECT_EQ(score.promises.back().status, PromiseStatus::kBroken);
     EXPECT_EQ(get_exit_code(score), 1);
   }
@@ -125,9 +125,9 @@ TEST_F(RunRecorderTest, NamesUnfinishedAndAbsentShards) {
   const Score score = read_score();
   EXPECT_EQ(score.verdict, RunVerdict::kIncomplete);
   EXPECT_EQ(get_exit_code(score), 1);
-  EXPECT_THAT(score.storage.missing, ElementsAre(HasSubstr("shard 0 (hosts 0-0) did not finish"),
-                                                 "shard 1 (hosts 1-3) recorded nothing"));
-  EXPECT_THAT(format_score_text(score), HasSubstr("Missing: shard 1 (hosts 1-3)"));
+  EXPECT_THAT(score.storage.missing, ElementsAre(HasSubstr("shard 0 (1 of 4 hosts) did not finish"),
+                                                 "shard 1 (3 of 4 hosts) recorded nothing"));
+  EXPECT_THAT(format_score_text(score), HasSubstr("Missing: shard 1 (3 of 4 hosts)"));
 }
 
 TEST_F(RunRecorderTest, ShardOfAnotherScenarioIsNotMerged) {

@@ -149,7 +149,7 @@ def test_compares_runs_and_names_what_is_missing(browser: webdriver.Chrome, tmp_
     assert min(browser.execute_script(COUNT_LINE_PIXELS)) > 0
     find_elements(browser, "nav a")[2].click()
     wait_until(lambda: read_texts(browser, "h1 .badge")[:1] == ["incomplete"], "the second view")
-    assert "shard 0 (hosts 0-3) did not finish" in read_texts(browser, ".defect")[0]
+    assert "shard 0 (4 of 4 hosts) did not finish" in read_texts(browser, ".defect")[0]
 
 
 def test_names_stay_text(browser: webdriver.Chrome, tmp_path: Path) -> None:
