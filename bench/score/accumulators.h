@@ -119,6 +119,20 @@ void merge_into(Type& target, const Type& source) {
   }
 }
 
+/// Returns whether a merge of `value` changes nothing.
+template <typename Type>
+[[nodiscard]] bool is_identity(const Type& value) {
+  if constexpr (Scalar<Type>) {
+    return value.value == Type::kIdentity;
+  } else if constexpr (Composite<Type>) {
+    return std::apply([](const auto&... fields) { return (is_identity(fields) && ...); },
+                      Type::tie_fields(value));
+  } else {
+    return std::ranges::all_of(value.get_stored_cells(),
+                               [](const auto& cell) { return is_identity(cell); });
+  }
+}
+
 /// Returns the merge of the `cell_count` cells that start at `first_index`.
 template <typename Cell>
 [[nodiscard]] Cell merge_cells(const CellArray<Cell>& array, std::size_t first_index,

@@ -20,6 +20,7 @@ constexpr Duration kMaxDuration = std::chrono::years{2};
 constexpr std::uint64_t kTallyVersion2Tag = (std::uint64_t{1} << 32) + 2;
 constexpr std::uint64_t kTallyVersion3Tag = kTallyVersion2Tag + 1;
 constexpr std::uint64_t kTallyVersion4Tag = kTallyVersion2Tag + 2;
+constexpr std::uint64_t kTallyVersion5Tag = kTallyVersion2Tag + 3;
 
 Bytes encode_fields(const auto&... fields) {
   Bytes payload;
@@ -28,9 +29,10 @@ Bytes encode_fields(const auto&... fields) {
   return payload;
 }
 
+template <typename Decoder = batch_format::Decoder>
 bool decode_fields(ByteView payload, auto&... fields) {
   ByteReader reader(payload);
-  batch_format::Decoder{reader}(fields...);
+  Decoder{reader}(fields...);
   return !reader.has_failed() && reader.get_remaining_size() == 0;
 }
 
@@ -72,7 +74,7 @@ Bytes encode_shard_header(const ShardHeader& header) {
 }
 
 Bytes encode_tally(const Tally& tally) {
-  return encode_fields(kTallyVersion4Tag, tally.get_data());
+  return encode_fields(kTallyVersion5Tag, tally.get_data());
 }
 
 Bytes encode_wall_time(Duration wall_time) { return encode_fields(wall_time); }
@@ -91,11 +93,15 @@ std::optional<Tally> decode_tally(ByteView payload, const RunDescription& run) {
   ByteReader reader(payload);
   std::uint64_t tag = 0;
   batch_format::Decoder{reader}(tag);
-  const auto decode_untagged = [&](auto&... fields) { return decode_fields(payload, fields...); };
+  const auto decode_untagged = [&](auto&... fields) {
+    return decode_fields<batch_format::DenseDecoder>(payload, fields...);
+  };
   const auto decode_tagged = [&](auto&... fields) { return decode_untagged(tag, fields...); };
   TallyData& data = tally.get_data();
   bool is_valid = false;
-  if (tag == kTallyVersion4Tag) {
+  if (tag == kTallyVersion5Tag) {
+    is_valid = decode_fields(payload, tag, data);
+  } else if (tag == kTallyVersion4Tag) {
     is_valid = decode_tagged(data);
   } else if (tag == kTallyVersion3Tag) {
     is_valid = std::apply(decode_tagged, TallyData::tie_version_3_fields(data));

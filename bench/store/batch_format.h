@@ -1,7 +1,9 @@
 #pragma once
 
+#include <algorithm>
 #include <concepts>
 #include <cstdint>
+#include <functional>
 #include <limits>
 #include <string>
 #include <tuple>
@@ -12,7 +14,7 @@
 #include "common/field_codec.h"
 
 // The encoding of batch payloads that bench/docs/store-format.md specifies. Every element takes at
-// least one byte, so a decoder allocates in proportion to its input.
+// least one byte, so a decoder allocates in proportion to its input or to the size of its run.
 namespace curlew::batch_format {
 
 constexpr std::uint64_t encode_zigzag(std::int64_t value) {
@@ -59,8 +61,12 @@ struct VarintFormat : FixedWidthFormat {
   }
 };
 
+/// Up to version 4 of a tally, an array is a single run of cells, which includes the empty ones.
+struct DenseFormat : VarintFormat {};
+
 using Encoder = FieldEncoder<VarintFormat>;
 using Decoder = FieldDecoder<VarintFormat>;
+using DenseDecoder = FieldDecoder<DenseFormat>;
 
 void visit_fields(MaybeConst<SiteDescription> auto& site, auto& visitor) {
   visitor(site.name, site.host_count);
@@ -89,7 +95,7 @@ void encode_field(const Type& scalar, Encoder& encoder) {
 }
 
 template <accumulators::Scalar Type>
-void decode_field(Type& scalar, Decoder& decoder) {
+void decode_field(Type& scalar, auto& decoder) {
   std::uint64_t code = 0;
   decoder(code);
   scalar.value = code == 0 ? Type::kIdentity : decode_zigzag(code - 1);
@@ -102,7 +108,7 @@ void encode_field(const accumulators::NamedScalars auto& scalars, Encoder& encod
   }
 }
 
-void decode_field(accumulators::NamedScalars auto& scalars, Decoder& decoder) {
+void decode_field(accumulators::NamedScalars auto& scalars, auto& decoder) {
   decoder.decode_elements([&] {
     std::string name;
     decoder(name);
@@ -116,21 +122,41 @@ concept Cells = requires(const Type& array) {
 };
 
 void encode_field(const Cells auto& array, Encoder& encoder) {
-  encoder(array.get_first_index(), array.get_stored_cells().size());
-  for (const auto& cell : array.get_stored_cells()) {
-    encoder(cell);
+  const std::span cells = array.get_stored_cells();
+  const auto is_empty = [](const auto& cell) { return accumulators::is_identity(cell); };
+  std::vector<std::remove_const_t<decltype(cells)>> runs;
+  for (auto end = cells.begin(); end != cells.end();) {
+    const auto begin = std::find_if_not(end, cells.end(), is_empty);
+    end = std::find_if(begin, cells.end(), is_empty);
+    if (begin != end) {
+      runs.emplace_back(begin, end);
+    }
+  }
+  encoder(runs.size());
+  for (const std::span run : runs) {
+    encoder(array.get_first_index() + (run.data() - cells.data()), run.size());
+    std::ranges::for_each(run, std::ref(encoder));
   }
 }
 
-void decode_field(Cells auto& array, Decoder& decoder) {
+void decode_run(Cells auto& array, auto& decoder) {
   std::size_t index = 0;
   decoder(index);
+  // Ascending runs never move the stored cells.
+  decoder.get_reader().require_valid(index >=
+                                     array.get_first_index() + array.get_stored_cells().size());
   decoder.decode_elements([&] {
     decoder.get_reader().require_valid(index < array.get_index_limit());
     if (!decoder.get_reader().has_failed()) {
       decoder(array.get_cell(index++));
     }
   });
+}
+
+void decode_field(Cells auto& array, DenseDecoder& decoder) { decode_run(array, decoder); }
+
+void decode_field(Cells auto& array, Decoder& decoder) {
+  decoder.decode_elements([&] { decode_run(array, decoder); });
 }
 
 }  // namespace curlew::batch_format

@@ -37,6 +37,17 @@ TEST(BatchTest, DecodedTallyHasTheSameScore) {
             format_score_json(compute_score(run, tally)));
 }
 
+TEST(BatchTest, HostsOfOtherShardsTakeNoSpace) {
+  RunDescription run = make_example_run();
+  run.sites.back().host_count = 100'000;
+  Tally tally = make_example_tally(run, {0, 1}, 0);
+  tally.merge_from(make_example_tally(run, {100'000, 1}, 0));
+  const Bytes payload = encode_tally(tally);
+  EXPECT_LT(payload.size(), 10'000U);
+  EXPECT_EQ(format_score_json(compute_score(run, decode_tally(payload, run).value())),
+            format_score_json(compute_score(run, tally)));
+}
+
 TEST(BatchTest, RejectsTruncatedPayloads) {
   const RunDescription run = make_example_run();
   const Bytes header = encode_shard_header({UnixTime{1s}, run});

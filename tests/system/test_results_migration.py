@@ -52,7 +52,10 @@ def load_cluster_dump(url: str) -> None:
     run_program(PSQL, url, "-Xq", "--set=ON_ERROR_STOP=1", input=dump).check_returncode()
 
 
-@pytest.mark.parametrize("name", [*SQLITE_NAMES, "results-v3.sqlite", "results-tally-v4.sqlite"])
+@pytest.mark.parametrize(
+    "name",
+    [*SQLITE_NAMES, "results-v3.sqlite", "results-tally-v4.sqlite", "results-tally-v5.sqlite"],
+)
 def test_sqlite_store_is_read_unchanged_and_upgraded_by_a_run(tmp_path: Path, name: str) -> None:
     batches, option = read_sqlite_batches(tmp_path / name), f"--results={name}"
     (old_run,) = list_runs(tmp_path, option)
