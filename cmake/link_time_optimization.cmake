@@ -4,7 +4,7 @@
 # test links without that cost.
 if(CMAKE_CXX_COMPILER_ID STREQUAL GNU AND CMAKE_BUILD_TYPE STREQUAL Release
    AND NOT CURLEW_SANITIZERS)
-  set(is_optimized "$<IN_LIST:$<TARGET_PROPERTY:NAME>,curlew-bench$<SEMICOLON>curlewd>")
+  set(is_optimized "$<IN_LIST:$<TARGET_PROPERTY:NAME>,curlew-bench$<SEMICOLON>curlew-bench-daemon$<SEMICOLON>curlewd>")
   # Vector loads of pairs that were stored as scalars stall store forwarding. No result changes.
   set(tuning_options -fno-tree-slp-vectorize -fno-plt)
   foreach(name bound carried daemon estimator host ntp platform point polling sim simulate udp)

@@ -40,6 +40,9 @@ class LiveHost final : public ScoredHost {
 
   /// An orderly stop writes the last seconds of the history.
   void stop_task() override {
+    if (is_load_unchecked_) {
+      read_status(daemon.get_process_id(), true);
+    }
     daemon.send_signal(condition.is_daemon_running() && !condition.disk_mode ? SIGTERM : SIGKILL);
     stop_deadline_ = context.plan.clock.read_time() + std::chrono::seconds{2};
   }
@@ -104,7 +107,7 @@ class LiveHost final : public ScoredHost {
 
   Result<std::optional<Probe>> take_probe() override {
     if (is_load_unchecked_) {
-      read_status(daemon.get_process_id());
+      read_status(daemon.get_process_id(), false);
     }
     const std::shared_ptr<const CheckedClock> clock = machine_.get_clock();
     const std::optional<TimedReading> answer = clock ? clock->read_clock() : std::nullopt;
@@ -204,7 +207,7 @@ class LiveHost final : public ScoredHost {
   void kill_daemon() {
     const std::optional<pid_t> process_id = daemon.get_process_id();
     daemon.kill_process();
-    read_status(process_id);
+    read_status(process_id, true);
     is_load_unchecked_ = false;
   }
 
@@ -227,8 +230,9 @@ class LiveHost final : public ScoredHost {
     return {};
   }
 
-  /// Notes what the process `process_id` has reported as loaded and as saved.
-  void read_status(std::optional<pid_t> process_id) {
+  /// Notes what the process `process_id` has reported as loaded and as saved. A load can end
+  /// after its timeout, but not after a save, so its absence counts only then or if `is_final`.
+  void read_status(std::optional<pid_t> process_id, bool is_final) {
     const auto report = read_daemon_status(environment_.runtime_directory);
     if (!report || report->status.process_id != process_id) {
       return;
@@ -237,7 +241,8 @@ class LiveHost final : public ScoredHost {
     if (status.progress.saved_calibration) {
       state_.last_saved = observe_calibration(status.progress.saved_calibration);
     }
-    if (std::exchange(is_load_unchecked_, false)) {
+    if ((is_final || status.progress.loaded_calibration || status.progress.saved_calibration) &&
+        std::exchange(is_load_unchecked_, false)) {
       context.update_tally([&](Tally& tally) {
         scorer.record_loaded_calibration(
             observe_calibration(status.progress.loaded_calibration, status.baseline_span), tally);

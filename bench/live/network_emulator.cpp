@@ -335,7 +335,8 @@ class NetworkEmulator {
       tally.record_metric("dropped_packet_count", drop_count, MetricMerge::kSum);
       if (exceeds_miss_limit(drop_count, expected_reply_count_)) {
         tally.record_invalid_reason(fmt::format(
-            "the shard of host {} lost {} of {} exchanges with server {} at {}, outside the scenario",
+            "the shard of host {} lost {} of {} exchanges with server {} at {}, outside the "
+            "scenario",
             plan_.hosts.get_indexes().front(), drop_count, reply_count_ + drop_count,
             plan_.scenario.servers[server_.server_index].name, server_.get_address().to_string()));
       }

@@ -47,8 +47,9 @@ Result<> check_peer_pair(const SocketAddress& first, const SocketAddress& second
   return {};
 }
 
-Result<std::vector<std::vector<std::size_t>>> divide_hosts(std::size_t host_count, std::size_t shard_count,
-                                              std::vector<std::uint16_t> weights) {
+Result<std::vector<std::vector<std::size_t>>> divide_hosts(std::size_t host_count,
+                                                           std::size_t shard_count,
+                                                           std::vector<std::uint16_t> weights) {
   if (shard_count > host_count) {
     return make_input_error("--peers: {} shards need at least as many hosts, got {}", shard_count,
                             host_count);
@@ -71,7 +72,8 @@ Result<std::vector<std::vector<std::size_t>>> divide_hosts(std::size_t host_coun
       return make_input_error("--weights: shard {} gets none of the {} hosts", index, host_count);
     }
     for (std::size_t turn = 0; turn < turn_count; ++turn) {
-      turns.emplace_back((static_cast<double>(turn) + 0.5) / static_cast<double>(turn_count), index);
+      turns.emplace_back((static_cast<double>(turn) + 0.5) / static_cast<double>(turn_count),
+                         index);
     }
   }
   std::ranges::sort(turns);
