@@ -4,7 +4,7 @@
 
 - **Found by** a model tester, who classified from ground truth the first wrong answer in 5,184 scripted traces of liars that take turns (12 kinds of turns, 9 networks, polls of 1, 4 and 16 s).
   177 traces are wrong before their first contradiction. With 0.5.0, 200 are; at 16 s, 110 with either. 23 traces, all at 16 s, are right with 0.5.0, without a contradiction, and wrong now.
-- **Tests.** `tests/bound/missing_margin_test.cpp` asserts each of the four causes, and the recovery.
+- **Tests.** `tests/bound/missing_margin_test.cpp` asserts each open cause, and the recovery.
 
 The traces are grouped by the least visible start among the lies of the last 3 minutes, in units of [the tolerance](../docs/reference/bound.md#shift-margins) beyond the drift.
 The drift is that of the published rate limits since the last exchange within the jitter of the lowest round trip.
@@ -13,7 +13,7 @@ The drift is that of the published rate limits since the last exchange within th
 | --- | --- | --- |
 | Below the tolerance | 156, of which 104 at 16 s | The limit moves no further than drift and queues can move it. |
 | One to two tolerances | 17 | The margin rises gradually from zero, so that liars cannot [switch on an honest path's margin](bug-liars-put-margin-on-honest-path.md). A part of the lie stays in the vote. |
-| Within eight exchanges of a restart | 4 | Up to eight round trips, `find_jitter` returns four times the excess of the fourth lowest, which is then a median or a maximum and no quartile. |
+| Within eight exchanges of a restart | 4 | Up to eight round trips, `find_jitter` returns four times the excess of the fourth lowest, which is then a median or a maximum and no quartile. **Fixed:** the calibration has the last 16 round trips, in place of one that it kept only for a steady path. |
 
 ## What 0.5.0 stated
 
@@ -28,6 +28,5 @@ The same exchanges without declarations give a right bound. This was scripted on
 
 ## Possible fixes, not tried
 
-- Use the median of the available round trips after a start. A false margin at start-up would last 3 minutes, so this needs a swarm run.
 - Detect shifts with the rate limits of the server's own exchanges. The whole margin could then apply from the threshold on.
 - Log a second set of margins for the undeclared interval, which changes the saved state.

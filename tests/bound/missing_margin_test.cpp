@@ -94,13 +94,12 @@ TEST_F(MissingMarginTest, JumpWithinTheDriftOfASlowPollGetsNoMargin) {
   expect_recovery();
 }
 
-TEST_F(MissingMarginTest, JumpWithinEightExchangesOfARestartGetsNoMargin) {
+TEST_F(MissingMarginTest, JumpJustAfterARestartKeepsTrueTime) {
   start_first_lies(280us);
   run_with_jitter(80us, 20);
   ASSERT_TRUE(restart_from(save_state()));
   run_with_jitter(80us, 4);
-  EXPECT_OPEN_BUG(start_next_lie(280us), Eq(0), Le(130), kJournalFile);
-  expect_recovery();
+  EXPECT_EQ(start_next_lie(280us), 0);
 }
 
 TEST_F(MissingMarginTest, FalseDeclarationsRemoveAMarginFromTheUndeclaredBound) {

@@ -137,7 +137,7 @@ TEST_F(RestoredStateTest, Version5EstimatorStateHasTheShiftMargins) {
   EXPECT_NEAR(to_microseconds(sources[0].shifts.margin), 150, 15);
   EXPECT_GT(sources[0].shifts.expiry, saved.saved_counter + 2min);
   EXPECT_EQ(sources[1].shifts.margin, 0us);
-  EXPECT_NEAR(to_microseconds(sources[1].shifts.steady_round_trip.value()), 200, 40);
+  EXPECT_NEAR(to_microseconds(sources[1].shifts.round_trips.at(15)), 200, 40);
 }
 
 TEST_F(RestoredStateTest, ContradictionBeforeTheFirstAnswerOutlastsAKill) {

@@ -80,12 +80,24 @@ void visit_tagged_fields(MaybeConst<SavedRound> auto& round, auto&& visitor) {
   visitor(7, round.margins);
 }
 
+/// Earlier programs saved one round trip, and only if the latest ones were all about equal to it.
+void expand_steady_round_trip(std::optional<Duration> round_trip, SavedShifts& shifts) {
+  if (round_trip) {
+    shifts.round_trips.assign(ShiftTracker::kRoundTripCount, *round_trip);
+  }
+}
+
 void visit_tagged_fields(MaybeConst<SavedSource> auto& source, auto&& visitor) {
   visitor(1, source.mark_expiry);
   visitor(2, source.shifts.margin);
   visitor(3, source.shifts.expiry);
-  visitor(4, source.shifts.steady_round_trip);
+  if constexpr (!std::is_const_v<std::remove_reference_t<decltype(source)>>) {
+    std::optional<Duration> steady_round_trip;
+    visitor(4, steady_round_trip);
+    expand_steady_round_trip(steady_round_trip, source.shifts);
+  }
   visitor(5, source.poll_interval);
+  visitor(6, source.shifts.round_trips);
 }
 
 void visit_tagged_fields(MaybeConst<EarlierEnvelope> auto& earlier, auto&& visitor) {
@@ -149,8 +161,9 @@ std::optional<SavedBound> read_saved_interval(ByteReader& reader, std::uint32_t 
       SavedSource& source = saved.sources.emplace_back();
       decoder(source.mark_expiry);
       if (Duration unused_width{}; format_version == 5) {
-        decoder(source.shifts.margin, unused_width, source.shifts.expiry,
-                source.shifts.steady_round_trip);
+        std::optional<Duration> steady_round_trip;
+        decoder(source.shifts.margin, unused_width, source.shifts.expiry, steady_round_trip);
+        expand_steady_round_trip(steady_round_trip, source.shifts);
       }
     });
     decoder(is_unverified, first.start, saved.log.inherited_bounds);
@@ -228,9 +241,7 @@ void clamp_values(SavedBound& saved) {
   for (SavedSource& source : saved.sources) {
     clamp_duration(source.shifts.margin);
     clamp_duration(source.poll_interval);
-    if (source.shifts.steady_round_trip) {
-      clamp_duration(*source.shifts.steady_round_trip);
-    }
+    std::ranges::for_each(source.shifts.round_trips, clamp_duration);
   }
   for (InheritedBound& bound : saved.log.inherited_bounds) {
     bound.snapshot.time = bound.snapshot.time.intersect_with(kSupportedTimes);

@@ -29,19 +29,21 @@ Duration get_free_movement(const Exchange& exchange) {
 
 }  // namespace
 
-ShiftTracker::ShiftTracker(const SavedShifts& saved) : restored_(saved), expiry_(saved.expiry) {
-  if (saved.steady_round_trip) {
-    round_trips_.fill(*saved.steady_round_trip);
-    added_count_ = kRoundTripCount;
-    min_round_trip_ = *saved.steady_round_trip;
+ShiftTracker::ShiftTracker(const SavedShifts& saved)
+    : restored_margin_(saved.margin), restored_expiry_(saved.expiry), expiry_(saved.expiry) {
+  for (const Duration round_trip : saved.round_trips) {
+    add_round_trip(round_trip);
   }
 }
 
 SavedShifts ShiftTracker::save_shifts(CounterTime counter) const {
-  const bool is_steady = find_jitter().value_or(kMinShift) < kMinShift;
-  return {std::max(get_offsets(counter).get_width(),
-                   counter < restored_.expiry ? restored_.margin : Duration{}),
-          expiry_, is_steady ? std::optional(min_round_trip_) : std::nullopt};
+  SavedShifts saved{std::max(get_offsets(counter).get_width(),
+                             counter < restored_expiry_ ? restored_margin_ : Duration{}),
+                    expiry_};
+  for (std::size_t age = std::min(added_count_, kRoundTripCount); age > 0; --age) {
+    saved.round_trips.push_back(round_trips_[(added_count_ - age) % kRoundTripCount]);
+  }
+  return saved;
 }
 
 void ShiftTracker::add_round_trip(Duration round_trip) {
@@ -204,7 +206,7 @@ Interval<Duration> ShiftTracker::get_margin(CounterTime counter) const {
     return {};
   }
   const Interval<Duration> offsets = get_offsets(counter).extend_to(
-      Interval<Duration>{}.widen_by(counter < restored_.expiry ? restored_.margin : Duration{}));
+      Interval<Duration>{}.widen_by(counter < restored_expiry_ ? restored_margin_ : Duration{}));
   return {clamp_offset(offsets.low - ends_.low.retraction),
           clamp_offset(offsets.high + ends_.high.retraction)};
 }

@@ -3,6 +3,7 @@
 #include <array>
 #include <cstddef>
 #include <optional>
+#include <vector>
 
 #include "estimator/bound/causal_bound.h"
 
@@ -13,8 +14,8 @@ struct SavedShifts {
   /// The server may be at either end of its earlier offsets, so this applies in both directions.
   Duration margin{};
   CounterTime expiry;
-  /// Set if the path is steady, so that the next shift counts at once.
-  std::optional<Duration> steady_round_trip;
+  /// The latest ones, oldest first, so that the next shift counts at once.
+  std::vector<Duration> round_trips;
 };
 
 /// Measures how far one server's timestamps have shifted, so that liars who take turns are not
@@ -27,6 +28,8 @@ struct SavedShifts {
 /// vote includes each offset of the last kLiarWindow at which it may have been honest.
 class ShiftTracker {
  public:
+  static constexpr std::size_t kRoundTripCount = 16;
+
   ShiftTracker() = default;
   explicit ShiftTracker(const SavedShifts& saved);
 
@@ -48,8 +51,6 @@ class ShiftTracker {
   [[nodiscard]] Interval<Duration> get_margin(CounterTime counter) const;
 
  private:
-  static constexpr std::size_t kRoundTripCount = 16;
-
   struct End {
     /// Includes any delay that the direction may have gained while no exchange set this end.
     [[nodiscard]] Duration get_direct_width() const;
@@ -101,7 +102,8 @@ class ShiftTracker {
   /// Each takes offsets for one kLiarWindow, so that errors in the sizes of shifts do not add up.
   OffsetRange current_range_;
   OffsetRange previous_range_;
-  SavedShifts restored_;
+  Duration restored_margin_{};
+  CounterTime restored_expiry_;
   CounterTime expiry_;
 };
 
