@@ -14,7 +14,7 @@ struct StampRecord {
   static constexpr std::uint32_t kEnd = 0xffff'fffe;
 
   /// If unsynchronized, from version 2: the time of the preceding synchronized event.
-  /// In the end record, a StampFileId.
+  /// In the end record, a RecordFileId.
   std::int64_t time_ns = 0;
   std::uint32_t earliest_distance_ns = 0;
   /// If unsynchronized, from version 2: the number of synchronized events so far, modulo 2^32.
@@ -28,7 +28,7 @@ struct StampRecord {
 static_assert(sizeof(StampRecord) == 24);
 
 /// Identifies a finished file among those of one boot, whatever its name. Zero in files of 0.2.0.
-struct StampFileId {
+struct RecordFileId {
   static constexpr std::uint64_t kMaxOrdinal = (std::uint64_t{1} << 28) - 1;
   static constexpr std::uint64_t kMaxWriterId = (std::uint64_t{1} << 36) - 1;
 
@@ -36,11 +36,11 @@ struct StampFileId {
   std::uint64_t ordinal : 28;
   std::uint64_t writer_id : 36;  ///< Random, and not 0.
 };
-static_assert(sizeof(StampFileId) == sizeof(StampRecord::time_ns));
+static_assert(sizeof(RecordFileId) == sizeof(StampRecord::time_ns));
 
 /// Returns the identifier that a rotating writer has after one restart.
 [[nodiscard]] constexpr std::uint64_t get_successor_id(std::uint64_t writer_id) {
-  return writer_id % StampFileId::kMaxWriterId + 1;
+  return writer_id % RecordFileId::kMaxWriterId + 1;
 }
 
 struct StampFileHeader {
@@ -68,7 +68,7 @@ struct StampFileMetadata {
   /// that predate it end the host name at the first NUL.
   static constexpr char kSeriesContinues = 1;
   /// If the host name and a NUL fit before this index of `host_name`, a rotating writer stores
-  /// StampFileId::writer_id there in hexadecimal, which identifies a file without an end record.
+  /// RecordFileId::writer_id there in hexadecimal, which identifies a file without an end record.
   static constexpr std::size_t kWriterIdIndex = 54;
   static constexpr std::size_t kWriterIdSize = 9;
 

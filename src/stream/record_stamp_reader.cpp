@@ -207,7 +207,7 @@ class RecordStampReader final : public StampReader {
   }
 
   [[nodiscard]] InputOrigin identify_by_end(const StampRecord& end) const {
-    const auto file_id = std::bit_cast<StampFileId>(end.time_ns);
+    const auto file_id = std::bit_cast<RecordFileId>(end.time_ns);
     if (end.earliest_distance_ns != StampRecord::kEnd || file_id.writer_id == 0) {
       InputOrigin origin = infer_stamp_file_origin(get_file().get_path());
       if (origin.file_number && header_writer_id_ != 0) {
@@ -252,7 +252,7 @@ class RecordStampReader final : public StampReader {
 
   [[nodiscard]] InputOrigin identify_by_ordinal(std::uint64_t ordinal) const {
     const auto name = parse_rotated_path(strip_compression_extension(get_file().get_path()));
-    if (name && ((name->file_number + 1) & StampFileId::kMaxOrdinal) == ordinal) {
+    if (name && ((name->file_number + 1) & RecordFileId::kMaxOrdinal) == ordinal) {
       return {name->writer_path, name->file_number};
     }
     return {get_file().get_path(), ordinal == 0 ? std::nullopt : std::optional{ordinal - 1}};
