@@ -16,8 +16,10 @@ namespace {
 using std::chrono::milliseconds;
 
 constexpr Duration kDefaultSliceLength = milliseconds{500};
-/// A writer's watermark lags by up to its sync interval, its delay and the publisher's interval.
-constexpr Duration kExpectedWatermarkLag = milliseconds{650};
+/// Writers sync when their watermarks pass a multiple of this.
+constexpr Duration kWatermarkStep = milliseconds{500};
+/// A writer's default watermark delay, its sync, and the publisher's interval.
+constexpr Duration kExpectedWatermarkLag = milliseconds{180};
 /// One job merges while the others retrieve blocks, wait for a source or sync.
 constexpr std::size_t kJobCount = 4;
 constexpr milliseconds kTickInterval{10};
@@ -127,7 +129,8 @@ class ThreadedMerger final : public MergerService {
             .merger_count = static_cast<std::uint32_t>(options_.merger_locations.size()),
             .copy_count = options_.copy_count,
             .run_id = draw_random_id(),
-            .start_delay_ns = std::min(kExpectedWatermarkLag, options_.seal_timeout).count(),
+            .watermark_step_ns = kWatermarkStep.count(),
+            .start_delay_ns = kExpectedWatermarkLag.count(),
             .takeover_timeout_ns = options_.takeover_timeout.count(),
             .retention_ns = options_.retention.value_or(Duration{kStreamLimit}).count(),
             .max_background_job_count = kJobCount / 2,

@@ -75,7 +75,8 @@ void SliceScheduler::advance_time(std::int64_t now_ns) {
   status_.first_slice = std::max(status_.first_slice, get_first_retained_slice());
   const std::int64_t due_ns =
       std::min(now_ns - options_.start_delay_ns, max_watermark_ns_ + kMaxClockLeadNs);
-  const std::int64_t due_end = std::min(grid.get_slice_index(due_ns), options_.slices.end);
+  const std::int64_t due_end = std::min(
+      grid.get_slice_index(due_ns - due_ns % options_.watermark_step_ns), options_.slices.end);
   get_queue(JobKind::kNew).insert_range({released_end_, due_end});
   released_end_ = std::max(released_end_, due_end);
   update_availability();

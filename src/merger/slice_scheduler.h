@@ -23,7 +23,9 @@ struct SchedulerOptions {
   std::uint32_t merger_count = 1;
   std::uint32_t copy_count = 2;
   std::uint64_t run_id = 0;
-  std::int64_t start_delay_ns = 0;  ///< From the end of a slice to the start of its job.
+  /// A slice's job starts `start_delay_ns` after its end, rounded up to `watermark_step_ns`.
+  std::int64_t watermark_step_ns = 1;
+  std::int64_t start_delay_ns = 0;
   std::int64_t takeover_timeout_ns = 0;
   std::int64_t retention_ns = kStreamLimit;
   std::size_t max_background_job_count = 1;  ///< Jobs other than JobKind::kNew.
