@@ -111,7 +111,7 @@ def print_times(label: str, prometheus: Prometheus) -> None:
         print(f"  rules {group['name']}: {group['evaluationTime']:.2f} s")
 
 
-def measure_fleet(directory: Path, host_count: int) -> None:
+def measure_fleet(directory: Path, host_count: int, has_rules: bool) -> None:
     lines = record_metrics(directory)
     if host_count > MAX_COMPLETE_HOST_COUNT:
         lines = [line for line in lines if QUERIED_METRICS.match(line)]
@@ -127,7 +127,7 @@ def measure_fleet(directory: Path, host_count: int) -> None:
         }
         for index in range(host_count)
     ]
-    with start_prometheus(directory, {}, target_groups=groups) as prometheus:
+    with start_prometheus(directory, {}, target_groups=groups, has_rules=has_rules) as prometheus:
 
         def has_scraped(condition: str, count: int) -> bool:
             time.sleep(2)
@@ -145,9 +145,11 @@ def measure_fleet(directory: Path, host_count: int) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("host_counts", type=int, nargs="*", default=[4000, 40_000])
-    for host_count in parser.parse_args().host_counts:
+    parser.add_argument("--without-rules", action="store_true")
+    options = parser.parse_args()
+    for host_count in options.host_counts:
         with tempfile.TemporaryDirectory() as directory:
-            measure_fleet(Path(directory), host_count)
+            measure_fleet(Path(directory), host_count, not options.without_rules)
 
 
 if __name__ == "__main__":

@@ -1,10 +1,9 @@
 # Assumes a scrape job with the name "curlew", a scrape interval of at most 15 s, and a label
 # "site", from each target or from curlewd.toml. Without that label, the fleet counts as one site.
 groups:
-  # One alert for each cause, with the names and the thresholds of curlewctl fleet. inhibit.yml lets
-  # Alertmanager mute the alerts about their effects. "for" spans one scrape of every host.
-  - name: curlew-incidents
-    interval: 5s
+  # These read series of every host, so they run only once for each scrape.
+  - name: curlew-counts
+    interval: 15s
     rules:
       - record: site:curlew_hosts:count
         expr: count by (site) (curlew_daemon_up)
@@ -16,6 +15,17 @@ groups:
       - record: site_server:curlew_pollers:count
         expr: count by (site, server) (curlew_server_kind)
 
+      - record: site:curlew_rebooted_hosts:count
+        expr: count by (site) (curlew_host_uptime_seconds < 600)
+
+      - record: site:curlew_unreachable_hosts:count
+        expr: count by (site) (up{job="curlew", site!=""} == 0)
+
+  # One alert for each cause, with the names and the thresholds of curlewctl fleet. inhibit.yml lets
+  # Alertmanager mute the alerts about their effects. "for" spans one scrape of every host.
+  - name: curlew-incidents
+    interval: 5s
+    rules:
       # In a large fault, these two metrics have many series, so each is read once.
       - record: site_server:curlew_faults:count
         expr: count by (site, server, fault, direction) (curlew_server_fault_age_seconds)
@@ -86,6 +96,7 @@ groups:
       - alert: CurlewIncident
         expr: |
           sum by (server) (site_server:curlew_silences:count)
+          and on (server) site_server:curlew_pollers:count
           unless on (server) site_server:curlew_reached:count
         for: 15s
         labels: {severity: warning, cause: dead_server}
@@ -113,17 +124,15 @@ groups:
       - alert: CurlewIncident
         expr: |
           site:curlew_cut_hosts:count
-          or count by (site) (up{job="curlew", site!=""} == 0)
-            >= 0.9 * count by (site) (up{job="curlew"}) > 1
-          and on () site:curlew_hosts:count
+          or site:curlew_unreachable_hosts:count > 1 and on () site:curlew_hosts:count
+            unless site:curlew_unreachable_hosts:count < 9 * site:curlew_hosts:count
         for: 15s
         labels: {severity: warning, cause: cut_site}
         annotations:
           summary: "{{ $value }} hosts are cut off from the other sites, or have lost power."
 
       - alert: CurlewIncident
-        expr: |
-          count by (site) (curlew_host_uptime_seconds < 600) >= 3 >= site:curlew_hosts:count / 50
+        expr: site:curlew_rebooted_hosts:count >= 3 >= site:curlew_hosts:count / 50
         labels: {severity: warning, cause: mass_reboot}
         annotations: {summary: "{{ $value }} hosts have booted in the last 10 minutes."}
 

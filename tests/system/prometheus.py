@@ -52,12 +52,13 @@ def start_prometheus(
     *options: str,
     scrape_interval_s: int = SCRAPE_INTERVAL_S,
     target_groups: Sequence[object] = (),
+    has_rules: bool = True,
 ) -> Iterator[Prometheus]:
     """The targets of the site "" get no label. With `options`, the caller waits for the start."""
     groups = [{"targets": value, "labels": {"site": key}} for key, value in site_targets.items()]
     config = {
         "global": {"scrape_interval": f"{scrape_interval_s}s"},
-        "rule_files": [str(ALERT_RULES)],
+        "rule_files": [str(ALERT_RULES)] if has_rules else [],
         "scrape_configs": [{"job_name": "curlew", "static_configs": [*groups, *target_groups]}],
     }
     (directory / "prometheus.yml").write_text(json.dumps(config))

@@ -79,7 +79,14 @@ def test_exporter_serves_every_metric_of_the_alert_rules(tmp_path: Path) -> None
         exported_names = {name.partition("{")[0] for name in metrics}
         # Only a bound above 50 us has a cause.
         exported_names.add("curlew_bound_cause_seconds")
-        assert set(re.findall(r"curlew_\w+", ALERT_RULES.read_text())) <= exported_names
+        # Only a fault has these, and test_fleet.py needs both.
+        exported_names |= {
+            "curlew_server_fault_age_seconds",
+            "curlew_server_delay_increase_seconds",
+        }
+        # The other names are those of recording rules and of the stream's mergers.
+        used_names = re.findall(r"(?<!:)curlew_(?!stream_)\w+", ALERT_RULES.read_text())
+        assert set(used_names) <= exported_names
         assert math.isclose(metrics["curlew_tolerance_seconds"], 75e-6)
 
         assert scrape_metrics()["curlew_daemon_up"] == 0

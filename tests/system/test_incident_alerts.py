@@ -118,9 +118,10 @@ CASES["noise"] = (
 @pytest.mark.parametrize("name", CASES)
 def test_fires_once_for_each_cause(tmp_path: Path, name: str) -> None:
     faults, expected_alerts = CASES[name]
-    series = make_series("up", HOSTS, 1) | make_series("curlew_daemon_up", HOSTS, 1)
+    hosts = [host for host in HOSTS if not make_series("up", [host], 0).items() <= faults.items()]
+    series = make_series("up", hosts, 1) | make_series("curlew_daemon_up", hosts, 1)
     for server in SERVERS:
-        series |= make_series("curlew_server_kind", HOSTS, 1, server=server)
+        series |= make_series("curlew_server_kind", hosts, 1, server=server)
     inputs = [{"series": key, "values": f"{value}x4"} for key, value in (series | faults).items()]
     check = {"eval_time": "30s", "alertname": "CurlewIncident", "exp_alerts": expected_alerts}
     test = {"interval": "15s", "input_series": inputs, "alert_rule_test": [check]}
