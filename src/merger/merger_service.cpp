@@ -20,8 +20,9 @@ constexpr Duration kDefaultSliceLength = milliseconds{500};
 constexpr Duration kWatermarkStep = milliseconds{500};
 /// A writer's default watermark delay, its sync, and the publisher's interval.
 constexpr Duration kExpectedWatermarkLag = milliseconds{180};
-/// One job merges while the others retrieve blocks, wait for a source or sync.
-constexpr std::size_t kJobCount = 4;
+/// Beyond one job for each thread. They retrieve blocks, wait for a source or sync meanwhile.
+constexpr std::size_t kExtraJobCount = 3;
+constexpr std::size_t kMaxBackgroundJobCount = 2;
 constexpr milliseconds kTickInterval{10};
 constexpr milliseconds kPeerPollInterval{100};
 constexpr milliseconds kHeartbeatInterval{200};
@@ -69,7 +70,7 @@ class ThreadedMerger final : public MergerService {
     CURLEW_RETURN_IF_ERROR(poll_sources());
     CURLEW_RETURN_IF_ERROR(advance_time());
     start_timer(kPeerPollInterval, &ThreadedMerger::poll_sources);
-    for (std::size_t index = 0; index < kJobCount; ++index) {
+    for (std::size_t index = 0; index < job_count_; ++index) {
       threads_.emplace_back([this] { run_jobs(); });
     }
     return {};
@@ -133,7 +134,7 @@ class ThreadedMerger final : public MergerService {
             .start_delay_ns = kExpectedWatermarkLag.count(),
             .takeover_timeout_ns = options_.takeover_timeout.count(),
             .retention_ns = options_.retention.value_or(Duration{kStreamLimit}).count(),
-            .max_background_job_count = kJobCount / 2,
+            .max_background_job_count = kMaxBackgroundJobCount,
             .resumed_slice = status && *status ? (*status)->next_slice : 0},
         options_.sources.size());
     context_ = {.sources = options_.sources,
@@ -144,9 +145,8 @@ class ThreadedMerger final : public MergerService {
                 .source_set = source_set_.get(),
                 .seal_timeout = options_.seal_timeout,
                 .source_timeout = options_.source_timeout,
-                .max_job_memory_size = options_.max_memory_size / 4 * 3 / kJobCount,
-                .thread_count = static_cast<int>(options_.thread_count),
-                .run_merge = std::bind_front(&ThreadedMerger::run_merge, this),
+                .max_job_memory_size = options_.max_memory_size / 4 * 3 / job_count_,
+                .merge_queue = &merge_queue_,
                 .observe_listings = std::bind_front(&ThreadedMerger::observe_listings, this)};
   }
 
@@ -257,21 +257,6 @@ class ThreadedMerger final : public MergerService {
     return store_.remove_expired_slices(first_slice);
   }
 
-  /// One merge runs at a time, on all threads. New slices go first, and then older ones.
-  void run_merge(const SliceJob& job, const std::function<void()>& merge) {
-    const std::pair ticket{job.kind, job.slice_index};
-    std::unique_lock lock(mutex_);
-    waiting_merges_.insert(ticket);
-    merge_condition_.wait(lock, [&] { return !is_merging_ && *waiting_merges_.begin() == ticket; });
-    waiting_merges_.erase(ticket);
-    is_merging_ = true;
-    lock.unlock();
-    merge();
-    lock.lock();
-    is_merging_ = false;
-    merge_condition_.notify_all();
-  }
-
   void run_jobs() {
     std::unique_lock lock(mutex_);
     while (!is_stopping_) {
@@ -280,6 +265,9 @@ class ThreadedMerger final : public MergerService {
         job_condition_.wait(lock);
         continue;
       }
+      // At the live edge, one slice may still be merged while the next is retrieved.
+      const std::size_t new_count = scheduler_->count_running_jobs(JobKind::kNew);
+      merge_queue_.set_backlog(new_count > 2 ? new_count : 1);
       lock.unlock();
       PhaseTimes phase_times;
       const Result<SliceOutcome> outcome = [&] {
@@ -321,9 +309,11 @@ class ThreadedMerger final : public MergerService {
   }
 
   const MergerOptions options_;
+  const std::size_t job_count_ = options_.thread_count + kExtraJobCount;
   const SliceStore store_;
   std::unique_ptr<SourceSet> source_set_;
   std::unique_ptr<MergerSet> peers_;
+  MergeQueue merge_queue_{static_cast<int>(options_.thread_count)};
   BuilderContext context_;
 
   std::mutex status_mutex_;  ///< Guards the status file and `settings_`. Precedes `mutex_`.
@@ -332,10 +322,7 @@ class ThreadedMerger final : public MergerService {
   std::mutex mutex_;  ///< Guards the members below.
   std::condition_variable job_condition_;
   std::condition_variable timer_condition_;
-  std::condition_variable merge_condition_;
   std::optional<SliceScheduler> scheduler_;
-  std::set<std::pair<JobKind, std::int64_t>> waiting_merges_;
-  bool is_merging_ = false;
   bool is_stopping_ = false;
   Result<> result_;
   MergerCounters counters_;

@@ -129,7 +129,6 @@ Result<std::optional<MergedData>> SliceBuilder::merge_revision(std::span<const M
   CURLEW_RETURN_IF_ERROR(buffer.fetch_blocks(blocks));
   SliceRequest request{.from_ns = job_.interval.begin_ns,
                        .to_ns = job_.interval.end_ns,
-                       .thread_count = context_.thread_count,
                        .buffer_byte_count = buffer_size};
   std::vector<NewBlocks*> input_blocks;
   for (std::size_t index = 0; index < blocks.size(); ++index) {
@@ -160,7 +159,8 @@ Result<std::optional<MergedData>> SliceBuilder::merge_revision(std::span<const M
   CURLEW_ASSIGN_OR_RETURN(TemporaryData output, context_.store->create_temporary_data());
   Result<SliceResult> result;
   phase_times_.finish_phase(JobPhase::kFetch);
-  context_.run_merge(job_, [&] {
+  context_.merge_queue->run_merge(job_, [&](int thread_count) {
+    request.thread_count = thread_count;
     phase_times_.finish_phase(JobPhase::kQueue);
     result = merge_slice(request, [&output](stamp_format::Bytes bytes) {
       output.start_writeback();

@@ -2,8 +2,8 @@
 
 #include <functional>
 #include <map>
-#include <mutex>
 
+#include "merger/merge_queue.h"
 #include "merger/merger_metrics.h"
 #include "merger/merger_set.h"
 #include "merger/slice_store.h"
@@ -23,9 +23,7 @@ struct BuilderContext {
   Duration seal_timeout{};
   Duration source_timeout{};
   std::size_t max_job_memory_size = 0;
-  int thread_count = 1;  ///< Of one merge.
-  /// Runs a merge once the processor is free for it.
-  std::function<void(const SliceJob&, const std::function<void()>&)> run_merge;
+  MergeQueue* merge_queue = nullptr;
   /// Receives every result of SourceSet::list_sources().
   std::function<void(std::span<const std::size_t>, std::span<const Result<SourceListing>>)>
       observe_listings;

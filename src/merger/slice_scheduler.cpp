@@ -1,7 +1,6 @@
 #include "merger/slice_scheduler.h"
 
 #include <algorithm>
-#include <ranges>
 
 namespace curlew {
 namespace {
@@ -253,13 +252,11 @@ std::optional<std::int64_t> SliceScheduler::take_slice(JobKind kind) {
 }
 
 std::optional<SliceJob> SliceScheduler::start_job() {
-  const auto background_count = static_cast<std::size_t>(std::ranges::count_if(
-      running_jobs_, [](const auto& job) { return job.second != JobKind::kNew; }));
+  const std::size_t background_count = running_jobs_.size() - count_running_jobs(JobKind::kNew);
   for (const JobKind kind : {JobKind::kNew, JobKind::kRevision, JobKind::kCheck}) {
     // Checks can last long and have no deadline, so they take one core at most.
     if ((kind != JobKind::kNew && background_count >= options_.max_background_job_count) ||
-        (kind == JobKind::kCheck &&
-         std::ranges::count(running_jobs_ | std::views::values, kind) != 0)) {
+        (kind == JobKind::kCheck && count_running_jobs(kind) != 0)) {
       break;
     }
     const std::optional<std::int64_t> slice = take_slice(kind);
@@ -315,6 +312,11 @@ void SliceScheduler::finish_job(const SliceJob& job, const SliceOutcome& outcome
       source.retry_time_ns = std::max(source.retry_time_ns, elapsed_ns_ + kMinRetryDelayNs);
     }
   }
+}
+
+std::size_t SliceScheduler::count_running_jobs(JobKind kind) const {
+  return std::ranges::count_if(running_jobs_,
+                               [kind](const auto& job) { return job.second == kind; });
 }
 
 std::int64_t SliceScheduler::get_next_slice() const {

@@ -76,6 +76,7 @@ class SliceScheduler {
   [[nodiscard]] bool is_available(std::size_t index) const { return peers_[index].is_available; }
   /// Includes the slices of other mergers.
   [[nodiscard]] std::int64_t count_queued_slices(JobKind kind) const;
+  [[nodiscard]] std::size_t count_running_jobs(JobKind kind) const;
   [[nodiscard]] std::int64_t get_next_slice() const;
   /// The slices before it have expired, and no job uses them.
   [[nodiscard]] std::int64_t get_oldest_used_slice() const;

@@ -1,3 +1,5 @@
+#include <malloc.h>
+
 #include <csignal>
 #include <cstdio>
 #include <thread>
@@ -20,7 +22,7 @@ struct StreamArguments {
   std::optional<std::string> from_time;
   std::optional<std::string> to_time;
   std::optional<std::string> metrics_address;
-  std::uint32_t max_memory_mib = 2048;
+  std::uint32_t max_memory_mib = 4096;
   MergerOptions options;
 };
 
@@ -75,6 +77,9 @@ Result<int> run_stream(StreamArguments& arguments) {
     CURLEW_ASSIGN_OR_RETURN(
         address, parse_socket_address(*arguments.metrics_address, kDefaultStreamMetricsPort));
   }
+  // Batches then reuse each other's memory, as in `merge`.
+  ::mallopt(M_MMAP_THRESHOLD, 8 << 20);
+  ::mallopt(M_TRIM_THRESHOLD, 64 << 20);
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);
   const sigset_t signals = block_signals({SIGINT, SIGTERM});
