@@ -98,8 +98,7 @@ SimulationOptions select_host_options(const SimulationOptions& options) {
 }  // namespace
 
 SimulatedFleet::SimulatedFleet(const sim::Scenario& scenario, const RunDescription& run,
-                               const SimulationOptions& options, sim::ScenarioTime end_time,
-                               std::shared_ptr<WorkerPool> pool)
+                               const SimulationOptions& options, sim::ScenarioTime end_time)
     : scenario_(clone_scenario(scenario)),
       options_(select_host_options(options)),
       end_time_(end_time),
@@ -107,13 +106,13 @@ SimulatedFleet::SimulatedFleet(const sim::Scenario& scenario, const RunDescripti
       queues_(scenario_, host_set_, 1),
       hosts_(host_set_.get_host_count()),
       epoch_length_(kFeedbackEpochLength) {
-  use_pool(run, pool ? std::move(pool) : make_pool(options.thread_count));
+  start_workers(run, options.thread_count);
   if (scenario_.has_relays()) {
-    start_relays();
+    start_relays(options.thread_count);
   }
   pool_->run_tasks(hosts_.size(), [&](std::size_t index, std::size_t /*worker_index*/) {
     hosts_[index] = std::make_unique<SimulatedHost>(
-        scenario_, run, options_, host_set_.get_indexes()[index], queues_, published_recordings_);
+        scenario_, run, options_, host_set_.get_indexes()[index], queues_, relay_recordings_);
   });
   collect_event_times();
   // Half of the request indexes are left for requests from earlier epochs.
@@ -139,22 +138,12 @@ void SimulatedFleet::stop_workers() {
 
 void SimulatedFleet::start_workers(const RunDescription& run,
                                    std::optional<std::size_t> thread_count) {
-  use_pool(run, make_pool(thread_count));
-}
-
-std::shared_ptr<WorkerPool> SimulatedFleet::make_pool(
-    std::optional<std::size_t> thread_count) const {
-  const std::size_t relay_count = std::ranges::count_if(scenario_.servers, &sim::Server::is_relay);
-  return std::make_shared<WorkerPool>(std::clamp<std::size_t>(
-      hosts_.size() / kMinHostsPerThread + relay_count / kMinRelaysPerThread, 1,
-      thread_count.value_or(count_available_cores())));
-}
-
-void SimulatedFleet::use_pool(const RunDescription& run, std::shared_ptr<WorkerPool> pool) {
   if (relays_) {
-    relays_->use_pool(describe_run(relays_->scenario_, "relays"), pool);
+    relays_->start_workers(describe_run(relays_->scenario_, "relays"), thread_count);
   }
-  pool_ = std::move(pool);
+  pool_.emplace(std::clamp<std::size_t>(
+      hosts_.size() / (scenario_.is_relay_fleet() ? kMinRelaysPerThread : kMinHostsPerThread), 1,
+      thread_count.value_or(count_available_cores())));
   queues_.set_worker_count(pool_->get_worker_count());
   for (const Tally& tally :
        std::exchange(tallies_, std::vector(pool_->get_worker_count(), Tally(run)))) {
@@ -176,19 +165,15 @@ void SimulatedFleet::complete_scenario(const sim::Scenario& scenario) {
 }
 
 void SimulatedFleet::run_epoch() {
-  publish_relay_recordings();
+  if (relays_) {
+    advance_relays();
+  }
   const sim::TimeSpan next_epoch{epoch_.end, choose_epoch_end(epoch_.end)};
   queues_.begin_epoch(next_epoch);
-  // The relays are too few to occupy all workers, so their next epochs run beside the hosts' one.
-  pool_->run_tasks(1 + hosts_.size(), [&](std::size_t task_index, std::size_t worker_index) {
-    if (task_index == 0) {
-      advance_relays(next_epoch);
-      return;
-    }
-    SimulatedHost& host = *hosts_[task_index - 1];
-    host.run_epoch(epoch_.end, tallies_[worker_index]);
+  pool_->run_tasks(hosts_.size(), [&](std::size_t index, std::size_t worker_index) {
+    hosts_[index]->run_epoch(epoch_.end, tallies_[worker_index]);
     if (epoch_.end < end_time_) {
-      host.plan_epoch(next_epoch.end, worker_index);
+      hosts_[index]->plan_epoch(next_epoch.end, worker_index);
     }
   });
   queues_.resolve_epoch(
@@ -238,35 +223,27 @@ Tally SimulatedFleet::take_observations() {
   return tallies_[0].take_observations();
 }
 
-void SimulatedFleet::start_relays() {
+void SimulatedFleet::start_relays(std::optional<std::size_t> thread_count) {
   relay_scenario_ = sim::make_relay_fleet(scenario_);
-  SimulationOptions options{.max_epoch_length = options_.max_epoch_length};
+  SimulationOptions options{.thread_count = thread_count,
+                            .max_epoch_length = options_.max_epoch_length};
   for (std::size_t index = 0; index < relay_scenario_.get_host_count(); ++index) {
     options.observers[index] =
         &relay_recordings_
              .try_emplace(relay_scenario_.hosted_relay_indexes[index], relay_scenario_, index)
              .first->second;
   }
-  published_recordings_ = relay_recordings_;
   relays_ = std::make_unique<SimulatedFleet>(
-      relay_scenario_, describe_run(relay_scenario_, "relays"), options, end_time_, pool_);
-  advance_relays(epoch_);
+      relay_scenario_, describe_run(relay_scenario_, "relays"), options, end_time_);
 }
 
-sim::TimeSpan SimulatedFleet::get_service_span(sim::TimeSpan epoch) const {
-  return {epoch.start, std::min(epoch.end + sim::kMaxPacketLifetime, end_time_)};
-}
-
-void SimulatedFleet::advance_relays(sim::TimeSpan epoch) {
-  while (relays_ && relays_->epoch_.start < get_service_span(epoch).end) {
+void SimulatedFleet::advance_relays() {
+  const sim::TimeSpan span{epoch_.start, std::min(epoch_.end + sim::kMaxPacketLifetime, end_time_)};
+  while (relays_->epoch_.start < span.end) {
     relays_->run_epoch();
   }
-}
-
-void SimulatedFleet::publish_relay_recordings() {
   for (auto& [server_index, recording] : relay_recordings_) {
-    recording.select_span(get_service_span(epoch_));
-    published_recordings_.at(server_index) = recording;
+    recording.select_span(span);
   }
 }
 

@@ -25,10 +25,8 @@ class SimulatedFleet {
  public:
   using HostVisitor = std::function<void(std::size_t index, SimulatedHost&, Tally&)>;
 
-  /// Only the relays' fleet gets a `pool`, that of the hosts.
   SimulatedFleet(const sim::Scenario& scenario, const RunDescription& run,
-                 const SimulationOptions& options, sim::ScenarioTime end_time,
-                 std::shared_ptr<WorkerPool> pool = nullptr);
+                 const SimulationOptions& options, sim::ScenarioTime end_time);
 
   /// Releases the threads. Only start_workers() and the destructor may follow.
   void stop_workers();
@@ -53,15 +51,9 @@ class SimulatedFleet {
   [[nodiscard]] Tally take_observations();
 
  private:
-  [[nodiscard]] std::shared_ptr<WorkerPool> make_pool(
-      std::optional<std::size_t> thread_count) const;
-  void use_pool(const RunDescription& run, std::shared_ptr<WorkerPool> pool);
-  void start_relays();
-  /// Returns when a request of `epoch` can be answered.
-  [[nodiscard]] sim::TimeSpan get_service_span(sim::TimeSpan epoch) const;
-  /// Records the relays, if there are any, to the end of that span.
-  void advance_relays(sim::TimeSpan epoch);
-  void publish_relay_recordings();
+  void start_relays(std::optional<std::size_t> thread_count);
+  /// Records the relays for as long as a request of epoch_ can be answered.
+  void advance_relays();
   void collect_event_times();
   /// Returns the longest epoch within the request limit, at the request rate of `resolved_epoch`.
   [[nodiscard]] Duration compute_length_limit(sim::TimeSpan resolved_epoch) const;
@@ -72,14 +64,12 @@ class SimulatedFleet {
   SimulationOptions options_;
   sim::ScenarioTime end_time_;
   sim::HostSet host_set_;
-  std::shared_ptr<WorkerPool> pool_;
+  std::optional<WorkerPool> pool_;
   /// One for each worker.
   std::vector<Tally> tallies_;
   FleetQueues queues_;
   sim::Scenario relay_scenario_;
-  /// The relays write the first while the hosts read the second, a copy for epoch_.
   RelayRecordings relay_recordings_;
-  RelayRecordings published_recordings_;
   /// Null without relays.
   std::unique_ptr<SimulatedFleet> relays_;
   std::vector<std::unique_ptr<SimulatedHost>> hosts_;

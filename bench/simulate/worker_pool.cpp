@@ -69,12 +69,10 @@ void WorkerPool::run_tasks(std::size_t task_count, const Task& task) {
     return;
   }
   arena_->execute([&] {
-    tbb::this_task_arena::isolate([&] {
-      tbb::parallel_for(
-          std::size_t{0}, task_count,
-          [&](std::size_t index) { run_task(index, tbb::this_task_arena::current_thread_index()); },
-          tbb::simple_partitioner{});
-    });
+    tbb::parallel_for(
+        std::size_t{0}, task_count,
+        [&](std::size_t index) { run_task(index, tbb::this_task_arena::current_thread_index()); },
+        tbb::simple_partitioner{});
   });
 }
 

@@ -21,8 +21,7 @@ class WorkerPool {
 
   [[nodiscard]] std::size_t get_worker_count() const { return worker_count_; }
 
-  /// Calls `task` for each index below `task_count`, and waits for all calls. A task may call this
-  /// function again. Its worker runs only tasks of the inner loop meanwhile.
+  /// Calls `task` for each index below `task_count`, and waits for all calls.
   void run_tasks(std::size_t task_count, const Task& task);
 
  private:
