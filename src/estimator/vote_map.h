@@ -43,6 +43,13 @@ class VoteMap {
 
   /// Returns the number of votes with a server whose index satisfies `predicate`.
   [[nodiscard]] std::size_t count_votes(const auto& predicate) const {
+    if (!has_shared_vote_) [[likely]] {
+      std::size_t count = 0;
+      for (std::size_t index = 0; index < server_count_; ++index) {
+        count += predicate(index) ? 1 : 0;
+      }
+      return count;
+    }
     std::bitset<kMaxServerCount> votes;
     for (std::size_t index = 0; index < server_count_; ++index) {
       if (predicate(index)) {
@@ -96,7 +103,8 @@ class VoteMap {
   std::size_t server_count_;
   std::size_t vote_count_;
   std::size_t liar_count_;
-  bool has_shared_vote_ = false;
+  /// The constructor counts the votes before it knows.
+  bool has_shared_vote_ = true;
   std::array<std::uint8_t, kMaxServerCount> vote_indexes_{};
 };
 

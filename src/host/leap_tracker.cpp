@@ -94,7 +94,9 @@ std::optional<Duration> LeapTracker::add_exchange(const Exchange& exchange, int 
   const std::optional<UnixTime> announced_time =
       find_announced_time(exchange.server_receive, leap_direction);
   // A server may be about to repeat this second, with or without a flag, unless a quorum denied it.
-  const std::optional<UnixTime> month_start = find_recent_month_start(exchange.server_receive);
+  const std::optional<UnixTime> month_start = state_.leap_time <= exchange.server_receive
+                                                  ? find_recent_month_start(exchange.server_receive)
+                                                  : std::nullopt;
   if (exchange.counter_send < min_counter_send_ ||
       (month_start && state_.leap_time <= *month_start) ||
       (announced_time && is_ambiguous(exchange, *announced_time)) ||

@@ -154,6 +154,13 @@ void ServerSet::apply_max_error(std::size_t server_index, ReplyResult& reply) {
     return;
   }
   ServerState& server = servers_[server_index];
+  if (!server.settings.max_error) {
+    server.unhealthy_reply.reset();
+    if (reply.status == ReplyStatus::kMeasured) {
+      server.root_distance = get_advertised_error(reply.measurement).root_distance;
+    }
+    return;
+  }
   const AdvertisedError advertised = get_advertised_error(reply.measurement);
   const std::optional<Duration> error =
       get_server_error(advertised, server.settings.max_error, server.settings.healthy_state);

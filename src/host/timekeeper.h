@@ -166,6 +166,9 @@ class Timekeeper {
 
   [[nodiscard]] EstimatorSettings make_estimator_settings(const HostSettings& settings) const;
   void create_estimator(const HostSettings& settings);
+  /// Returns std::nullopt if `exchange` is out of range, or ambiguous near a leap second.
+  [[nodiscard]] std::optional<Exchange> to_continuous_exchange(const Exchange& exchange,
+                                                               int leap_direction);
   void check_declaration(Exchange& exchange);
   void review_declarations();
   void report_undeclared_bound();

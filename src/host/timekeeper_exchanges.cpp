@@ -29,32 +29,44 @@ void Timekeeper::add_leap_vote(const LeapReport& report) {
 }
 
 std::optional<Exchange> Timekeeper::add_exchange(const Exchange& exchange, int leap_direction) {
-  if (!exchange.is_in_range() || exchange.counter_receive > now_) {
-    return std::nullopt;
-  }
-  const std::optional<Duration> offset = leap_tracker_.add_exchange(exchange, leap_direction);
-  if (!offset) {
-    return std::nullopt;
-  }
-  Exchange continuous_exchange = exchange;
-  continuous_exchange.server_receive += *offset;
-  continuous_exchange.server_transmit += *offset;
-  if (*offset != Duration::zero() && !continuous_exchange.is_in_range()) {
-    return std::nullopt;
+  // With one returned object, the exchange is copied only once.
+  std::optional<Exchange> result = to_continuous_exchange(exchange, leap_direction);
+  if (!result) {
+    return result;
   }
   // The exchange that costs a path its declaration still has it, so that a replay does the same.
-  Exchange observed_exchange = exchange;
-  if (declaration_monitor_.is_ignored(exchange.server_index, exchange.min_delays)) {
+  const bool was_ignored =
+      declaration_monitor_.is_ignored(exchange.server_index, exchange.min_delays);
+  check_declaration(*result);
+  estimator_->add_exchange(*result);
+  if (was_ignored) [[unlikely]] {
+    Exchange observed_exchange = exchange;
     observed_exchange.min_delays = {};
+    observer_.handle_exchange(observed_exchange);
+  } else {
+    observer_.handle_exchange(exchange);
   }
-  check_declaration(continuous_exchange);
-  estimator_->add_exchange(continuous_exchange);
-  observer_.handle_exchange(observed_exchange);
-  if (record_disagreement(continuous_exchange) || now_ >= exchange_deadline_ ||
-      is_page_needlessly_wide()) {
+  if (record_disagreement(*result) || now_ >= exchange_deadline_ || is_page_needlessly_wide()) {
     update_page();
   }
-  return continuous_exchange;
+  return result;
+}
+
+std::optional<Exchange> Timekeeper::to_continuous_exchange(const Exchange& exchange,
+                                                           int leap_direction) {
+  std::optional<Exchange> result = exchange;
+  const std::optional<Duration> offset = exchange.is_in_range() && exchange.counter_receive <= now_
+                                             ? leap_tracker_.add_exchange(exchange, leap_direction)
+                                             : std::nullopt;
+  if (offset == Duration::zero()) [[likely]] {
+    return result;
+  }
+  result->server_receive += offset.value_or(Duration{});
+  result->server_transmit += offset.value_or(Duration{});
+  if (!offset || !result->is_in_range()) {
+    result.reset();
+  }
+  return result;
 }
 
 void Timekeeper::confirm_bound(const Exchange& exchange) {

@@ -79,7 +79,9 @@ void PointEstimator::close_block() {
   for (std::size_t index = 0; index < blocks.size(); ++index) {
     const RecentBlock& block = histories_[index].get_open_block();
     blocks[index] = block.is_empty() ? excluded_histories_[index].get_open_block() : block;
-    excluded_histories_[index] = {};
+    if (!excluded_histories_[index].get_open_block().is_empty()) {
+      excluded_histories_[index] = {};
+    }
   }
   const double advance_us = clock_.fit_blocks(blocks, block_end_s_, get_long_term_slope_ppm(),
                                               server_errors_.get_errors_us());
