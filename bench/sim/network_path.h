@@ -67,7 +67,7 @@ class NetworkPath {
   ScenarioTime draw_base_arrival_time(Direction direction, ScenarioTime time) {
     seek_time(time);
     const DirectionState& state = directions_[static_cast<std::size_t>(direction)];
-    if (!random_.draw_bernoulli(state.delivery_probability)) {
+    if (!random_.draw_likely_success(state.delivery_probability)) {
       return kNever;
     }
     double wait_ns = jitter_ns_ * random_.draw_exponential();

@@ -79,6 +79,15 @@ class Random {
 
   bool draw_bernoulli(double probability) { return draw_uniform() < probability; }
 
+  /// As draw_bernoulli(), and faster if `probability` is 1 in nearly every call.
+  bool draw_likely_success(double probability) {
+    if (probability < 1) {
+      return draw_bernoulli(probability);
+    }
+    state_ += kIncrement;
+    return true;
+  }
+
   /// Mean 1.
   double draw_exponential() { return -approximate_log(draw_uniform()); }
 

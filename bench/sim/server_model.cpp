@@ -188,11 +188,17 @@ void ServerModel::apply_event(const ActiveEvent& active, ScenarioTime time, Boun
 }
 
 Duration ServerModel::apply_holdover(const Event& event, Duration elapsed,
-                                     ServerResponse& response) const {
+                                     ServerResponse& response) {
   const auto& holdover = std::get<ServerHoldover>(event.effect);
-  Random random = scenario_->make_event_stream(event).derive_stream(group_index_);
+  if (!holdover_stream_ || holdover_stream_->event != &event) {
+    Random stream = scenario_->make_event_stream(event).derive_stream(group_index_);
+    const Duration phase =
+        holdover.update_interval ? stream.draw_duration(*holdover.update_interval) : Duration{};
+    holdover_stream_ = {&event, phase, stream};
+  }
+  Random random = holdover_stream_->random;
   if (holdover.update_interval) {
-    elapsed += random.draw_duration(*holdover.update_interval);
+    elapsed += holdover_stream_->phase;
     random = random.derive_stream(elapsed / *holdover.update_interval);
     elapsed %= *holdover.update_interval;
   }

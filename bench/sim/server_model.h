@@ -77,6 +77,13 @@ class ServerModel {
   const NtpPacket* answer_request(ByteView request, TimeSpan service, BoundOffsets host_bound);
 
  private:
+  struct HoldoverStream {
+    const Event* event;
+    /// How far the server's updates are ahead of the event's start.
+    Duration phase;
+    Random random;
+  };
+
   void seek_time(ScenarioTime time) {
     if (timeline_.seek_time(time)) {
       is_adaptive_ = has_adaptive_event();
@@ -87,7 +94,7 @@ class ServerModel {
   void apply_event(const ActiveEvent& active, ScenarioTime time, BoundOffsets host_bound,
                    ServerResponse& response);
   /// Adds to the root dispersion of `response`, and returns the error.
-  Duration apply_holdover(const Event& event, Duration elapsed, ServerResponse& response) const;
+  Duration apply_holdover(const Event& event, Duration elapsed, ServerResponse& response);
   Duration draw_error(const ServerError& error, Duration elapsed);
 
   TrueClock true_clock_;
@@ -107,6 +114,8 @@ class ServerModel {
   std::unique_ptr<InterleavedTable> interleaved_table_;
   ServerResponder responder_;
   RelayReader read_relay_;
+  /// Of the last holdover event that applied.
+  std::optional<HoldoverStream> holdover_stream_;
 };
 
 }  // namespace curlew::sim
