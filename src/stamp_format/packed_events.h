@@ -14,6 +14,7 @@ namespace curlew::stamp_format {
 ///
 /// An event's first word has three unsigned offsets from the members below: the time in bits 0 to
 /// 30, the distance to the early end in bits 32 to 47, and that to the late end in bits 48 to 63.
+/// The distances are below 2^32, and the offsets of both are in [0x4000, 0xc000).
 struct PackedEvents {
   static constexpr std::uint64_t kTimeMask = 0x7fff'ffff;
   static constexpr std::uint64_t kUncertainBit = 0x8000'0000;
@@ -22,6 +23,7 @@ struct PackedEvents {
   static constexpr std::uint64_t kDistanceMask = 0xffff;
   /// The first event's offset of both distances, which lets them fall as well as rise.
   static constexpr std::uint64_t kInitialOffset = 0x8000;
+  static constexpr std::uint64_t kMinOffset = 0x4000;
 
   /// All arithmetic is modulo 2^64.
   struct Base {

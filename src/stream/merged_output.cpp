@@ -54,7 +54,7 @@ Result<> write_merged_events(StampMerger& merger, const BatchEncoder& encode_bat
     slot->batch = {};
   };
   using enum tbb::filter_mode;
-  tbb::task_arena(std::min(kMaxThreadCount, tbb::info::default_concurrency())).execute([&] {
+  tbb::task_arena(std::min(getenv("THR") ? atoi(getenv("THR")) : kMaxThreadCount, tbb::info::default_concurrency())).execute([&] {
     tbb::parallel_pipeline(
         kPipelineDepth, tbb::make_filter<void, PipelineSlot*>(serial_in_order, read_slot) &
                             tbb::make_filter<PipelineSlot*, PipelineSlot*>(parallel, encode_slot) &

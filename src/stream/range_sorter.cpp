@@ -13,6 +13,17 @@ constexpr std::size_t kMaxRunCount = stamp_format::kMaxBlockEventCount;
 /// This many events are expanded at a time, in the first-level cache.
 constexpr std::size_t kExpandedCount = 256;
 
+// Below a key's prefix is either kUnpackedBit and an index into the unpacked events, or the index of
+// a RunBase, the uncertain flag, and a byte for each distance.
+constexpr SortKey kUnpackedBit = SortKey{1} << (kIndexBitCount - 1);
+constexpr unsigned kFlagShift = 16;
+constexpr unsigned kBaseShift = 17;
+constexpr std::size_t kMaxBaseCount = kUnpackedBit >> kBaseShift;
+/// The byte of both distances of a RunBase's first event.
+constexpr std::uint32_t kInitialOffset = 0x80;
+
+using stamp_format::PackedEvents;
+
 }  // namespace
 
 void SourceCursor::load_run(const MergeSource& source, std::size_t max_end_index) {
@@ -39,57 +50,88 @@ void SourceCursor::skip_events(const MergeSource& source, const EventKey& key) {
 }
 
 template <bool kHasIdWords>
-void RangeSorter::gather_packed_run(SourceCursor& cursor, std::int64_t max_time_ns) {
+bool RangeSorter::gather_into_keys(SourceCursor& cursor, std::int64_t max_time_ns) {
   EventRun& run = cursor.run;
-  const stamp_format::PackedEvents::Base base = run.base;
-  const TimeScale scale = scale_;
-  const auto base_index = static_cast<std::uint32_t>(bases_.size());
-  GatheredEvent* const gathered = gathered_events_.data();
-  SortKey* const keys = keys_.data();
   const auto* const first = reinterpret_cast<const std::uint64_t*>(run.next);
   const auto* const end = reinterpret_cast<const std::uint64_t*>(run.end);
+  const PackedEvents::Base base = run.base;
+  if (first == end || base.get_time_ns(*first) > max_time_ns) {
+    return false;
+  }
+  const Stamp stamp = base.get_stamp(*first);
+  const std::uint64_t base_bits = bases_.size() << kBaseShift;
+  bases_.push_back({kHasIdWords ? event_ids_.size() : run.next_id, kHasIdWords ? 1 : run.id_step,
+                    static_cast<std::uint32_t>(stamp.time_ns - stamp.earliest_ns) - kInitialOffset,
+                    static_cast<std::uint32_t>(stamp.latest_ns - stamp.time_ns) - kInitialOffset,
+                    cursor.source_index, kHasIdWords});
+  // One subtraction gives both bytes. A borrow, like any excess, shows in the high bytes.
+  const auto get_distances = [](std::uint64_t word) {
+    return static_cast<std::uint32_t>(word >> PackedEvents::kEarliestShift);
+  };
+  const std::uint32_t reference = get_distances(*first) - (kInitialOffset << 16 | kInitialOffset);
+  const std::uint64_t max_offset_ns = max_time_ns - base.time_ns;
+  const SortKey common_bits = ((base.time_ns - scale_.min_time_ns) << kIndexBitCount) + base_bits;
+  SortKey* const first_key = keys_.data() + gathered_count_;
+  SortKey* key = first_key;
   const std::uint64_t* words = first;
-  const std::size_t first_index = gathered_count_;
-  std::size_t index = first_index;
-  for (; words != end && base.get_time_ns(*words) <= max_time_ns; words += kHasIdWords ? 2 : 1) {
-    const std::uint64_t word = words[0];
-    gathered[index] = {word, base_index,
-                       static_cast<std::uint32_t>(kHasIdWords ? event_ids_.size() : 0)};
-    keys[index] = scale.make_key(base.get_time_ns(word), index);
-    ++index;
+  bool needs_base = false;
+  for (; words != end && (*words & PackedEvents::kTimeMask) <= max_offset_ns; words += kHasIdWords ? 2 : 1) {
+    const std::uint64_t word = *words;
+    const std::uint32_t bytes = get_distances(word) - reference;
+    if ((bytes & 0xff00'ff00) != 0) [[unlikely]] {
+      needs_base = true;
+      break;
+    }
+    *key++ = common_bits + (word << kIndexBitCount) +
+             ((word & PackedEvents::kUncertainBit) >> (31 - kFlagShift)) +
+             static_cast<std::uint16_t>(bytes | bytes >> 8);
     if constexpr (kHasIdWords) {
       event_ids_.push_back(words[1]);
     }
   }
-  if (index > first_index) {
-    const std::uint64_t id_step = kHasIdWords ? 0 : run.id_step;
-    bases_.push_back({base, cursor.source_index | StampedEvent::kSynchronizedBit,
-                      kHasIdWords ? 0 : run.next_id - first_index * id_step, id_step});
-    run.next_id += (index - first_index) * id_step;
-    run.next = reinterpret_cast<const std::byte*>(words);
-    gathered_count_ = index;
+  run.next_id += (key - first_key) * run.id_step;
+  run.next = reinterpret_cast<const std::byte*>(words);
+  gathered_count_ += key - first_key;
+  return needs_base;
+}
+
+void RangeSorter::add_unpacked_key(std::int64_t time_ns) {
+  keys_[gathered_count_++] = scale_.make_key(time_ns, kUnpackedBit | (unpacked_events_.size() - 1));
+}
+
+void RangeSorter::unpack_run(SourceCursor& cursor, std::int64_t max_time_ns) {
+  for (EventRun& run = cursor.run; run.next != run.end; run.next += run.get_event_size()) {
+    const auto* const words = reinterpret_cast<const std::uint64_t*>(run.next);
+    if (run.base.get_time_ns(*words) > max_time_ns) {
+      break;
+    }
+    StampedEvent& event = unpacked_events_.emplace_back();
+    event.stamp = run.base.get_stamp(*words);
+    event.payload = run.layout == EventRun::Layout::kPacked ? run.next_id : words[1];
+    event.set_attribute_bits(cursor.source_index | StampedEvent::kSynchronizedBit |
+                             ((*words & PackedEvents::kUncertainBit) != 0 ? StampedEvent::kUncertainBit : 0));
+    add_unpacked_key(event.get_time_ns());
+    run.next_id += run.id_step;
   }
 }
 
-void RangeSorter::gather_unpacked_run(SourceCursor& cursor, std::int64_t max_time_ns) {
+void RangeSorter::copy_unpacked_run(SourceCursor& cursor, std::int64_t max_time_ns) {
   EventRun& run = cursor.run;
   const auto* const first = reinterpret_cast<const StampedEvent*>(run.next);
   const auto* const end = reinterpret_cast<const StampedEvent*>(run.end);
   const StampedEvent* event = first;
-  const std::uint64_t text_shift =
-      run.layout == EventRun::Layout::kUnpackedWithText ? text_.size() - first->payload : 0;
+  const bool has_text = run.layout == EventRun::Layout::kUnpackedWithText && first != end;
+  const std::uint64_t text_shift = has_text ? text_.size() - first->payload : 0;
   std::uint64_t common_bits = UINT64_MAX;
-  for (; event != end && event->get_time_ns() <= max_time_ns; ++event, ++gathered_count_) {
-    gathered_events_[gathered_count_] = {0, kUnpacked,
-                                         static_cast<std::uint32_t>(unpacked_events_.size())};
-    keys_[gathered_count_] = scale_.make_key(event->get_time_ns(), gathered_count_);
+  for (; event != end && event->get_time_ns() <= max_time_ns; ++event) {
     const std::uint64_t attributes = event->get_attribute_bits();
     common_bits &= attributes;
     StampedEvent& copy = unpacked_events_.emplace_back(*event);
     copy.payload = event->payload + text_shift;
     copy.set_attribute_bits(attributes | cursor.source_index);
+    add_unpacked_key(event->get_time_ns());
   }
-  if (run.layout == EventRun::Layout::kUnpackedWithText && event != first) {
+  if (has_text && event != first) {
     text_.append(sources_[cursor.source_index].get_text(), first->payload,
                  event[-1].payload + event[-1].text_size - first->payload);
   }
@@ -98,18 +140,19 @@ void RangeSorter::gather_unpacked_run(SourceCursor& cursor, std::int64_t max_tim
 }
 
 void RangeSorter::gather_run(SourceCursor& cursor, std::int64_t max_time_ns) {
-  EventRun& run = cursor.run;
   if (const std::size_t size = gathered_count_ + kMaxRunCount; size > keys_.size()) [[unlikely]] {
-    gathered_events_.resize(size + kMaxRunCount);
-    keys_.resize(gathered_events_.size());
-    scratch_keys_.resize(gathered_events_.size());
+    keys_.resize(size + kMaxRunCount);
+    scratch_keys_.resize(keys_.size());
   }
-  if (run.layout == EventRun::Layout::kPacked) {
-    gather_packed_run<false>(cursor, max_time_ns);
-  } else if (run.layout == EventRun::Layout::kPackedWithIds) {
-    gather_packed_run<true>(cursor, max_time_ns);
-  } else if (run.next != run.end) {
-    gather_unpacked_run(cursor, max_time_ns);
+  const EventRun::Layout layout = cursor.run.layout;
+  if (layout > EventRun::Layout::kPackedWithIds) {
+    copy_unpacked_run(cursor, max_time_ns);
+  } else if (scale_.shift > 0 || bases_.size() + kMaxRunCount > kMaxBaseCount) {
+    unpack_run(cursor, max_time_ns);
+  } else {
+    while (layout == EventRun::Layout::kPacked ? gather_into_keys<false>(cursor, max_time_ns)
+                                               : gather_into_keys<true>(cursor, max_time_ns)) {
+    }
   }
 }
 
@@ -161,38 +204,34 @@ void RangeSorter::sort_range(std::int64_t min_time_ns, const EventKey& last_key,
     gather_events(last_run + 1, cursors_.size(), last_ns - 1);
   }
 
-  sorted_keys_ = sort_keys(
-      std::span(keys_).first(gathered_count_), std::span(scratch_keys_).first(gathered_count_),
-      scale_, [this](std::uint32_t index) {
-        const auto [word, base_index, extra_index] = gathered_events_[index];
-        return base_index == kUnpacked ? unpacked_events_[extra_index].get_time_ns()
-                                       : bases_[base_index].base.get_time_ns(word);
-      });
+  sorted_keys_ = sort_keys(std::span(keys_).first(gathered_count_),
+                           std::span(scratch_keys_).first(gathered_count_), scale_,
+                           [this](std::uint32_t index) { return unpacked_events_[index].get_time_ns(); });
 }
 
-void RangeSorter::expand_events(const SortKey* keys, std::span<StampedEvent> events) const {
-  using stamp_format::PackedEvents;
-  static_assert(PackedEvents::kUncertainBit << 1 == StampedEvent::kUncertainBit);
-  // Each loop has one cache miss for each event, and nothing that waits for it, so the misses
-  // overlap.
-  std::array<GatheredEvent, kExpandedCount> gathered;
-  for (std::size_t index = 0; index < events.size(); ++index) {
-    gathered[index] = gathered_events_[get_event_index(keys[index])];
-  }
-  const RunBase* const bases = bases_.data();
+void RangeSorter::expand_events(const SortKey* keys, std::span<StampedEvent> events) {
+  RunBase* const bases = bases_.data();
   const std::uint64_t* const event_ids = event_ids_.data();
-  for (std::size_t index = 0; index < events.size(); ++index) {
-    const auto [word, base_index, extra_index] = gathered[index];
-    StampedEvent& event = events[index];
-    if (base_index == kUnpacked) {
-      event = unpacked_events_[extra_index];
+  const std::uint64_t min_time_ns = scale_.min_time_ns;
+  for (StampedEvent& event : events) {
+    const SortKey key = *keys++;
+    if ((key & kUnpackedBit) != 0) {
+      event = unpacked_events_[get_event_index(key)];
       continue;
     }
-    const RunBase run = bases[base_index];
-    event.stamp = run.base.get_stamp(word);
-    event.payload =
-        run.first_id + get_event_index(keys[index]) * run.id_step + event_ids[extra_index];
-    event.set_attribute_bits(run.attributes | (word & PackedEvents::kUncertainBit) << 1);
+    RunBase& base = bases[key >> kBaseShift & (kMaxBaseCount - 1)];
+    const std::uint64_t time_ns = min_time_ns + (key >> kIndexBitCount);
+    const std::uint32_t earliest_distance_ns = base.earliest_distance_ns + static_cast<std::uint8_t>(key);
+    const std::uint32_t latest_distance_ns = base.latest_distance_ns + static_cast<std::uint8_t>(key >> 8);
+    const std::uint64_t next_id = std::exchange(base.next_id, base.next_id + base.id_step);
+    const std::uint64_t index_mask = 0 - std::uint64_t{base.has_id_words};
+    const std::uint64_t attributes = base.source_index | StampedEvent::kSynchronizedBit |
+                                     (key >> kFlagShift & 1) * StampedEvent::kUncertainBit;
+    event.payload = event_ids[next_id & index_mask] | (next_id & ~index_mask);
+    event.stamp = {static_cast<std::int64_t>(time_ns),
+                   static_cast<std::int64_t>(time_ns - earliest_distance_ns),
+                   static_cast<std::int64_t>(time_ns + latest_distance_ns)};
+    event.set_attribute_bits(attributes);
   }
 }
 

@@ -30,8 +30,9 @@ struct SourceCursor {
 
 /// Merges the settled events of some sources, one range of keys after the other.
 ///
-/// Each visit to a source misses the cache and the TLB, so a range has many events of each. They
-/// are copied once, in 16 bytes each, and become StampedEvent objects only as they leave.
+/// Each visit to a source misses the cache and the TLB, so a range has many events of each. To stay
+/// near the cache all the same, a packed event is sorted as one SortKey that contains it, and
+/// becomes a StampedEvent only as it leaves.
 class RangeSorter {
  public:
   /// Keeps the reference to `sources`. The caller then sets the cursors, in the sources' order.
@@ -50,37 +51,34 @@ class RangeSorter {
   [[nodiscard]] EventBatch take_batch(std::size_t max_count);
 
  private:
-  static constexpr std::uint32_t kUnpacked = UINT32_MAX;
-
-  struct GatheredEvent {
-    std::uint64_t word;         ///< As in PackedEvents.
-    std::uint32_t base_index;   ///< Into `bases_`, or kUnpacked.
-    std::uint32_t extra_index;  ///< Into `event_ids_` or, with kUnpacked, `unpacked_events_`.
-  };
-
-  /// What the gathered events of one run share. The identifier of the one at index i is `first_id`,
-  /// plus i times `id_step`, plus its element of `event_ids_`.
-  struct RunBase {
-    stamp_format::PackedEvents::Base base;
-    std::uint64_t attributes;
-    std::uint64_t first_id;
+  /// What consecutive events of one source share. They leave in their order.
+  struct alignas(32) RunBase {
+    std::uint64_t next_id;  ///< With `has_id_words`, an index into `event_ids_`.
     std::uint64_t id_step;
+    // A key has the distances less these, modulo 2^32.
+    std::uint32_t earliest_distance_ns;
+    std::uint32_t latest_distance_ns;
+    std::uint32_t source_index;
+    bool has_id_words;
   };
 
   /// Takes the events with times up to `max_time_ns` from the cursors in [first_index, end_index).
   void gather_events(std::size_t first_index, std::size_t end_index, std::int64_t max_time_ns);
   // These do so for one run.
   void gather_run(SourceCursor& cursor, std::int64_t max_time_ns);
+  /// Stops where the events need another RunBase. Returns whether it did.
   template <bool kHasIdWords>
-  void gather_packed_run(SourceCursor& cursor, std::int64_t max_time_ns);
-  void gather_unpacked_run(SourceCursor& cursor, std::int64_t max_time_ns);
-  void expand_events(const SortKey* keys, std::span<StampedEvent> events) const;
+  bool gather_into_keys(SourceCursor& cursor, std::int64_t max_time_ns);
+  void unpack_run(SourceCursor& cursor, std::int64_t max_time_ns);
+  void copy_unpacked_run(SourceCursor& cursor, std::int64_t max_time_ns);
+  /// For the last element of `unpacked_events_`.
+  void add_unpacked_key(std::int64_t time_ns);
+  void expand_events(const SortKey* keys, std::span<StampedEvent> events);
 
   std::span<const MergeSource> sources_;
   std::vector<SourceCursor> cursors_;
 
-  // Of the current range. The first three vectors only grow, and use `gathered_count_` elements.
-  std::vector<GatheredEvent> gathered_events_;
+  // Of the current range. The first two vectors only grow, and use `gathered_count_` elements.
   std::vector<SortKey> keys_;
   std::vector<SortKey> scratch_keys_;
   std::size_t gathered_count_ = 0;

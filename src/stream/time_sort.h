@@ -11,9 +11,11 @@
 
 namespace curlew {
 
-/// The leading bits of an event's time within its range, above the event's index.
+/// The leading bits of an event's time within its range, above bits that the sort keeps. Unless the prefix
+/// is the whole time, their low half must be the event's index.
 using SortKey = std::uint64_t;
-inline constexpr unsigned kIndexBitCount = 32;
+inline constexpr unsigned kIndexBitCount = 41;
+inline constexpr unsigned kMaxPrefixBitCount = 64 - kIndexBitCount;
 inline constexpr unsigned kMaxDigitBitCount = 15;
 
 [[nodiscard]] inline std::uint32_t get_event_index(SortKey key) {
@@ -28,15 +30,13 @@ struct TimeScale {
         static_cast<unsigned>(std::bit_width(get_distance_ns(first_ns, last_ns)));
     const unsigned digit_bit_count =
         std::clamp(static_cast<unsigned>(std::bit_width(event_count)), 4U, kMaxDigitBitCount);
-    // With this many bits, few events share a prefix.
-    const auto prefix_bit_count = static_cast<unsigned>(std::bit_width(event_count)) + 6;
-    bit_count = std::min({span_bit_count, 2 * digit_bit_count, prefix_bit_count});
+    bit_count = std::min({span_bit_count, 2 * digit_bit_count, kMaxPrefixBitCount});
     low_bit_count = bit_count <= digit_bit_count ? 0 : bit_count / 2;
     shift = span_bit_count - bit_count;
   }
 
-  [[nodiscard]] SortKey make_key(std::int64_t time_ns, std::size_t index) const {
-    return get_distance_ns(min_time_ns, time_ns) >> shift << kIndexBitCount | index;
+  [[nodiscard]] SortKey make_key(std::int64_t time_ns, std::uint64_t low_bits) const {
+    return get_distance_ns(min_time_ns, time_ns) >> shift << kIndexBitCount | low_bits;
   }
 
   std::int64_t min_time_ns;
