@@ -44,6 +44,7 @@ class BlockStampReader : public StampReader {
   [[nodiscard]] bool has_ordered_overlaps() const override { return get_summary().page_id != 0; }
 
  protected:
+  [[nodiscard]] bool has_packed_format() const override { return true; }
   std::optional<stamp_format::DecodedSummary> decode_packed_events(
       stamp_format::PackedEvents& events) override;
   /// `totals` describe the whole file. Also puts the host and the clock in the summary.

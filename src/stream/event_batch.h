@@ -74,6 +74,9 @@ struct StampedEvent {
   }
 };
 
+/// A projection for the algorithms. GCC does not inline a pointer to a member function.
+inline constexpr auto kGetTimeNs = [](const StampedEvent& event) { return event.stamp.time_ns; };
+
 struct EventBatch {
   std::vector<StampedEvent> events;
   /// The carried columns of CSV events, as CSV with a comma before each field. For a packet,

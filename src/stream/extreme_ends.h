@@ -16,17 +16,12 @@ class ExtremeEnds {
   static constexpr std::uint32_t kNoGroup = std::numeric_limits<std::uint32_t>::max();
 
   void add_end(std::int64_t time_ns, std::uint32_t group) {
-    if (!is_candidate(time_ns)) {
-      return;
-    }
-    if (!IsBeyond{}(first_.time_ns, time_ns)) {
-      if (differs_from_first(group)) {
-        second_ = first_;
-      }
-      first_ = {time_ns, group};
-    } else if (differs_from_first(group)) {
-      second_ = {time_ns, group};
-    }
+    // The order of nearby ends is random, so this has no branches.
+    const bool is_first = !IsBeyond{}(first_.time_ns, time_ns);
+    const End other = select_end(is_first, first_, {time_ns, group});
+    second_ = select_end(differs_from_first(group) & !IsBeyond{}(second_.time_ns, other.time_ns),
+                         other, second_);
+    first_ = select_end(is_first, {time_ns, group}, first_);
   }
 
   /// Calls `visit_end` with the time and group of each end that can affect a result.
@@ -45,13 +40,18 @@ class ExtremeEnds {
 
   /// Returns whether a group other than `group` has an end at or beyond `time_ns`.
   [[nodiscard]] bool reaches_time(std::int64_t time_ns, std::uint32_t group) const {
-    const End end = differs_from_first(group) ? first_ : second_;
-    return end.group != kNoGroup && !IsBeyond{}(time_ns, end.time_ns);
+    const End end = select_end(differs_from_first(group), first_, second_);
+    return (end.group != kNoGroup) & !IsBeyond{}(time_ns, end.time_ns);
   }
 
-  /// Returns whether add_end() can change anything for `time_ns`.
+  /// Returns false if add_end() of `time_ns` changes nothing, whatever the group.
   [[nodiscard]] bool is_candidate(std::int64_t time_ns) const {
     return !IsBeyond{}(second_.time_ns, time_ns);
+  }
+  /// The same for one group.
+  [[nodiscard]] bool is_candidate(std::int64_t time_ns, std::uint32_t group) const {
+    return is_candidate(time_ns) &&
+           (differs_from_first(group) || IsBeyond{}(time_ns, first_.time_ns));
   }
 
   /// Returns whether reaches_time() holds for every group.
@@ -74,8 +74,14 @@ class ExtremeEnds {
     std::uint32_t group = kNoGroup;
   };
 
+  [[nodiscard]] static End select_end(bool condition, End if_true, End if_false) {
+    const std::int64_t mask = -std::int64_t{condition};
+    return {if_false.time_ns ^ ((if_true.time_ns ^ if_false.time_ns) & mask),
+            if_false.group ^ ((if_true.group ^ if_false.group) & static_cast<std::uint32_t>(mask))};
+  }
+
   [[nodiscard]] bool differs_from_first(std::uint32_t group) const {
-    return group != first_.group || group == kUnorderedGroup;
+    return (group != first_.group) | (group == kUnorderedGroup);
   }
 
   End first_;

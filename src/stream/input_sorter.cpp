@@ -32,7 +32,7 @@ void mark_inverted_overlaps(Events first, Events second) {
 
 /// A merge sort meets each inverted pair in exactly one merge.
 void sort_events(Events events) {  // NOLINT(misc-no-recursion): the depth is logarithmic.
-  if (std::ranges::is_sorted(events, {}, &StampedEvent::get_time_ns)) {
+  if (std::ranges::is_sorted(events, {}, kGetTimeNs)) {
     return;
   }
   const Events first = events.first(events.size() / 2);
@@ -40,14 +40,12 @@ void sort_events(Events events) {  // NOLINT(misc-no-recursion): the depth is lo
   sort_events(first);
   sort_events(second);
   const Events first_overlap{
-      std::ranges::upper_bound(first, second.front().get_time_ns(), {}, &StampedEvent::get_time_ns),
-      first.end()};
+      std::ranges::upper_bound(first, second.front().get_time_ns(), {}, kGetTimeNs), first.end()};
   const Events second_overlap{
-      second.begin(),
-      std::ranges::lower_bound(second, first.back().get_time_ns(), {}, &StampedEvent::get_time_ns)};
+      second.begin(), std::ranges::lower_bound(second, first.back().get_time_ns(), {}, kGetTimeNs)};
   mark_inverted_overlaps(first_overlap, second_overlap);
   std::ranges::inplace_merge(first_overlap.data(), second.data(),
-                             second.data() + second_overlap.size(), {}, &StampedEvent::get_time_ns);
+                             second.data() + second_overlap.size(), {}, kGetTimeNs);
 }
 
 }  // namespace

@@ -13,7 +13,7 @@ namespace {
 
 // A range should repay its visit to each source, and otherwise be small enough for a core's cache.
 // journal/merge-kernel.md has the measurements.
-const std::size_t kEventsPerVisit = getenv("EPR") ? atoi(getenv("EPR")) : 16;
+constexpr std::size_t kEventsPerVisit = 24;
 constexpr std::size_t kTextEventsPerVisit = 5;
 constexpr std::size_t kMinRangeSize = 8192;
 constexpr std::size_t kMaxRangeSize = 262'144;

@@ -13,7 +13,8 @@ namespace {
 /// The least that is read at a time once events follow the slice.
 constexpr std::size_t kMinSkipByteCount = std::size_t{8} << 10;
 
-constexpr std::size_t kPackedEventCharge = 40;
+/// What a packed event counts in a share of the buffer: its size in the result of a round.
+constexpr std::size_t kPackedEventCharge = sizeof(StampedEvent);
 
 /// Returns how many bytes of events each source should buffer.
 std::vector<std::size_t> divide_buffer(std::span<const MergeSource> sources,
@@ -127,9 +128,9 @@ Result<> MergeSource::read_events(EventBatch& batch, std::size_t byte_count) {
                                            event.stamp.latest_ns, EarliestEnds::kNoGroup);
     }
     if (&batch == &buffer_) {
-      unpack_overtaken_events(std::ranges::min(std::span(batch.events).subspan(previous_count), {},
-                                               &StampedEvent::get_time_ns)
-                                  .get_time_ns());
+      unpack_overtaken_events(
+          std::ranges::min(std::span(batch.events).subspan(previous_count), {}, kGetTimeNs)
+              .get_time_ns());
     }
     sort_input_events(batch);
   }
@@ -240,8 +241,7 @@ std::size_t MergeSource::count_settled_events() const {
     }
     if (const std::int64_t limit_ns = get_complete_time_ns();
         !events.empty() && events.back().get_time_ns() > limit_ns) {
-      return std::ranges::upper_bound(events, limit_ns, {}, &StampedEvent::get_time_ns) -
-             events.begin();
+      return std::ranges::upper_bound(events, limit_ns, {}, kGetTimeNs) - events.begin();
     }
   }
   return events.size();

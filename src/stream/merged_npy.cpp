@@ -60,6 +60,17 @@ std::string format_npy_header(std::uint64_t event_count, NpyRecord record) {
       is_wide ? 501 : 245);
 }
 
+int choose_npy_thread_count(const StampMerger& merger) {
+  constexpr int kPackedThreadCount = 8;
+  return std::ranges::all_of(merger.get_sources(),
+                             [](const MergeSource& source) {
+                               return source.get_reader().can_read_packed_events() &&
+                                      source.get_reader().get_file().is_seekable();
+                             })
+             ? kPackedThreadCount
+             : kMaxMergeThreadCount;
+}
+
 BatchEncoder make_npy_encoder(const StampMerger& merger, NpyRecord record) {
   std::vector<std::uint32_t> source_indices;
   for (const MergeSource& file : merger.get_sources()) {

@@ -11,8 +11,6 @@
 namespace curlew {
 namespace {
 
-/// More threads outrun the single writer, and each costs memory.
-constexpr int kMaxThreadCount = 32;
 constexpr std::size_t kPipelineDepth = 16;
 
 /// A batch on its way through the pipeline.
@@ -25,7 +23,7 @@ struct PipelineSlot {
 }  // namespace
 
 Result<> write_merged_events(StampMerger& merger, const BatchEncoder& encode_batch,
-                             const OutputFunction& write_bytes) {
+                             const OutputFunction& write_bytes, int max_thread_count) {
   std::array<PipelineSlot, kPipelineDepth> slots;
   std::size_t batch_count = 0;
   Result<> read_result;
@@ -54,7 +52,7 @@ Result<> write_merged_events(StampMerger& merger, const BatchEncoder& encode_bat
     slot->batch = {};
   };
   using enum tbb::filter_mode;
-  tbb::task_arena(std::min(getenv("THR") ? atoi(getenv("THR")) : kMaxThreadCount, tbb::info::default_concurrency())).execute([&] {
+  tbb::task_arena(std::min(max_thread_count, tbb::info::default_concurrency())).execute([&] {
     tbb::parallel_pipeline(
         kPipelineDepth, tbb::make_filter<void, PipelineSlot*>(serial_in_order, read_slot) &
                             tbb::make_filter<PipelineSlot*, PipelineSlot*>(parallel, encode_slot) &

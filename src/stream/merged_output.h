@@ -30,10 +30,17 @@ enum class NpyRecord : std::uint8_t { kDefault, kWithEstimates };
 [[nodiscard]] BatchEncoder make_npy_encoder(std::vector<std::uint32_t> source_indices,
                                             NpyRecord record);
 
+/// More threads outrun the single writer, and each costs memory.
+inline constexpr int kMaxMergeThreadCount = 32;
+
+/// Returns the number of threads beyond which a merge to npy only takes more CPU time.
+[[nodiscard]] int choose_npy_thread_count(const StampMerger& merger);
+
 /// Encodes the rest of the stream, and passes the pieces to `write_bytes` in order, one call at a
 /// time. Stops at the first error.
 [[nodiscard]] Result<> write_merged_events(StampMerger& merger, const BatchEncoder& encode_batch,
-                                           const OutputFunction& write_bytes);
+                                           const OutputFunction& write_bytes,
+                                           int max_thread_count = kMaxMergeThreadCount);
 
 /// Writes the whole stream as a pcapng file. Requires MergeOptions::carries_packets.
 [[nodiscard]] Result<> write_merged_pcapng(StampMerger& merger, const OutputFunction& write_bytes);

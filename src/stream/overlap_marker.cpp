@@ -2,6 +2,7 @@
 
 #include <tbb/parallel_for.h>
 
+#include <ranges>
 #include <set>
 #include <span>
 #include <utility>
@@ -38,55 +39,82 @@ std::uint32_t OverlapMarker::get_tie_group(std::uint32_t source_index) const {
 }
 
 template <typename Ends>
-[[gnu::always_inline]] inline void OverlapMarker::add_event(Frontier<Ends>& frontier,
-                                                            const StampedEvent& event) const {
-  frontier.intervals.add_end(kIsLatest<Ends> ? event.stamp.latest_ns : event.stamp.earliest_ns,
-                             get_overlap_group(event.source_index));
-  if (checks_ties_) {
-    frontier.times.add_end(event.stamp.time_ns, get_tie_group(event.source_index));
+Ends OverlapMarker::mark_overlaps(std::span<StampedEvent> events, Ends outside) const {
+  Ends ends = outside;
+  for (std::size_t index = 0; index < events.size(); ++index) {
+    StampedEvent& event = events[kIsLatest<Ends> ? index : events.size() - 1 - index];
+    const std::uint64_t attributes = event.get_attribute_bits();
+    if ((attributes & StampedEvent::kSynchronizedBit) != 0) {
+      const auto source_index = static_cast<std::uint32_t>(attributes);
+      const Stamp stamp = event.stamp;
+      const bool has_conflict = ends.reaches_time(
+          kIsLatest<Ends> ? stamp.earliest_ns : stamp.latest_ns, get_clock_index(source_index));
+      ends.add_end(kIsLatest<Ends> ? stamp.latest_ns : stamp.earliest_ns,
+                   get_overlap_group(source_index));
+      event.set_attribute_bits(attributes |
+                               std::uint64_t{has_conflict} * StampedEvent::kUncertainBit);
+    }
   }
+  outside = ends;  // A copy lets `ends` stay in registers.
+  return outside;
+}
+
+void OverlapMarker::mark_ties(std::span<StampedEvent> events) const {
+  for (auto first = events.begin();
+       (first = std::ranges::adjacent_find(first, events.end(), {}, kGetTimeNs)) != events.end();) {
+    std::optional<std::uint32_t> previous_group;
+    bool has_conflict = false;
+    auto end = first;
+    for (; end != events.end() && end->get_time_ns() == first->get_time_ns(); ++end) {
+      if (end->is_synchronized) {
+        const std::uint32_t group = get_tie_group(end->source_index);
+        has_conflict |= previous_group && (group != previous_group || group == kUnorderedGroup);
+        previous_group = group;
+      }
+    }
+    for (; first != end; ++first) {
+      first->is_uncertain |= has_conflict;
+    }
+  }
+}
+
+// These two scan from the side that has the extremes, so few events change the result.
+
+template <typename Ends>
+Ends OverlapMarker::find_interval_ends(std::span<const StampedEvent> events,
+                                       std::uint64_t mask) const {
+  Ends ends;
+  for (std::size_t index = 0; index < events.size(); ++index) {
+    const StampedEvent& event = events[kIsLatest<Ends> ? events.size() - 1 - index : index];
+    const std::int64_t end_ns = kIsLatest<Ends> ? event.stamp.latest_ns : event.stamp.earliest_ns;
+    if (ends.is_candidate(end_ns) &&
+        ends.is_candidate(end_ns, get_overlap_group(event.source_index)) &&
+        (event.get_attribute_bits() & mask) == StampedEvent::kSynchronizedBit) [[unlikely]] {
+      ends.add_end(end_ns, get_overlap_group(event.source_index));
+    }
+  }
+  return ends;
 }
 
 template <typename Ends>
-OverlapMarker::Frontier<Ends> OverlapMarker::mark_conflicts(std::span<StampedEvent> events,
-                                                            const Frontier<Ends>& outside) const {
-  Frontier<Ends> frontier = outside;
-  for (std::size_t index = 0; index < events.size(); ++index) {
-    StampedEvent& event = events[kIsLatest<Ends> ? index : events.size() - 1 - index];
-    if (!event.is_synchronized) {
-      continue;
+Ends OverlapMarker::find_time_ends(std::span<const StampedEvent> events, std::uint64_t mask) const {
+  Ends ends;
+  // Only the events at the extreme time can have a tie with another batch.
+  std::optional<std::int64_t> extreme_ns;
+  for (std::size_t index = 0; checks_ties_ && index < events.size(); ++index) {
+    const StampedEvent& event = events[kIsLatest<Ends> ? events.size() - 1 - index : index];
+    if (extreme_ns && event.get_time_ns() != extreme_ns) {
+      break;
     }
-    if (!event.is_uncertain &&
-        (frontier.intervals.reaches_time(
-             kIsLatest<Ends> ? event.stamp.earliest_ns : event.stamp.latest_ns,
-             get_clock_index(event.source_index)) ||
-         frontier.times.reaches_time(event.stamp.time_ns, event.source_index))) {
-      event.is_uncertain = true;
+    if ((event.get_attribute_bits() & mask) == StampedEvent::kSynchronizedBit) {
+      extreme_ns = event.get_time_ns();
+      ends.add_end(event.get_time_ns(), get_tie_group(event.source_index));
     }
-    add_event(frontier, event);
   }
-  return {frontier.intervals, frontier.times};  // A copy lets `frontier` stay in registers.
+  return ends;
 }
 
 void OverlapMarker::mark_covered_events(std::span<StampedEvent> events, Extent& extent) const {
-  if (events.empty()) {
-    return;
-  }
-  // Of Frontier::times, only the events at these two times can matter.
-  const std::int64_t first_ns = events.front().get_time_ns();
-  const std::int64_t last_ns = events.back().get_time_ns();
-  for (auto event = events.begin();
-       checks_ties_ && event != events.end() && event->get_time_ns() == first_ns; ++event) {
-    if (event->is_synchronized) {
-      add_event(extent.earliest, *event);
-    }
-  }
-  for (auto event = events.rbegin();
-       checks_ties_ && event != events.rend() && event->get_time_ns() == last_ns; ++event) {
-    if (event->is_synchronized) {
-      add_event(extent.latest, *event);
-    }
-  }
   LatestEnds latest = extent.latest.intervals;
   EarliestEnds earliest = extent.earliest.intervals;
   for (StampedEvent& event : events) {
@@ -103,20 +131,21 @@ void OverlapMarker::mark_covered_events(std::span<StampedEvent> events, Extent& 
 }
 
 void OverlapMarker::summarize_certain_events(MarkedBatch& marked) const {
-  Extent extent;
-  std::uint64_t certain_count = 0;
-  const auto events = std::span(marked.batch.events).first(marked.certain_prefix_size);
-  marked.certain_prefix_size = 0;
-  for (const StampedEvent& event : events) {
-    if (!event.is_uncertain) {
-      add_event(extent.earliest, event);
-      add_event(extent.latest, event);
-      ++certain_count;
-      marked.certain_prefix_size = &event - events.data() + 1;
-    }
+  constexpr std::uint64_t kMask = StampedEvent::kSynchronizedBit | StampedEvent::kUncertainBit;
+  auto events = std::span(marked.batch.events).first(marked.certain_prefix_size);
+  while (!events.empty() && events.back().is_uncertain) {
+    events = events.first(events.size() - 1);
   }
-  marked.certain_events = extent;
+  marked.certain_prefix_size = events.size();
+  std::uint64_t certain_count = events.size();
+  for (const StampedEvent& event : events) {
+    certain_count -= event.get_attribute_bits() / StampedEvent::kUncertainBit & 1;
+  }
   marked.certain_count = certain_count;
+  marked.certain_events = {
+      {find_interval_ends<EarliestEnds>(events, kMask),
+       find_time_ends<EarliestEnds>(events, kMask)},
+      {find_interval_ends<LatestEnds>(events, kMask), find_time_ends<LatestEnds>(events, kMask)}};
 }
 
 OverlapMarker::MarkedBatch OverlapMarker::mark_batch(EventBatch batch) const {
@@ -130,11 +159,18 @@ OverlapMarker::MarkedBatch OverlapMarker::mark_batch(EventBatch batch) const {
   while (count < events.size() &&
          !extent.latest.intervals.reaches_time_twice(events.back().get_time_ns())) {
     const auto step = events.subspan(count, std::min(kStepSize + count / 8, events.size() - count));
-    extent.latest = mark_conflicts(step, extent.latest);
+    extent.latest.intervals = mark_overlaps(step, extent.latest.intervals);
     count += step.size();
   }
   mark_covered_events(events.subspan(count), extent);
-  extent.earliest = mark_conflicts(events.first(count), extent.earliest);
+  extent.earliest.intervals = mark_overlaps(events.first(count), extent.earliest.intervals);
+  if (checks_ties_) {
+    extent.earliest.times = find_time_ends<EarliestEnds>(events, StampedEvent::kSynchronizedBit);
+    extent.latest.times = find_time_ends<LatestEnds>(events, StampedEvent::kSynchronizedBit);
+    const auto end =
+        std::ranges::upper_bound(events, events[count - 1].get_time_ns(), {}, kGetTimeNs);
+    mark_ties({events.begin(), end});
+  }
   marked.certain_prefix_size = count;
   summarize_certain_events(marked);
   return marked;
@@ -142,11 +178,20 @@ OverlapMarker::MarkedBatch OverlapMarker::mark_batch(EventBatch batch) const {
 
 template <typename Ends>
 void OverlapMarker::mark_against(MarkedBatch& marked, const Frontier<Ends>& frontier) const {
-  if (kIsLatest<Ends> ? marked.certain_events.earliest.has_conflict(frontier)
-                      : marked.certain_events.latest.has_conflict(frontier)) {
-    mark_conflicts(std::span(marked.batch.events).first(marked.certain_prefix_size), frontier);
-    summarize_certain_events(marked);
+  if (kIsLatest<Ends> ? !marked.certain_events.earliest.has_conflict(frontier)
+                      : !marked.certain_events.latest.has_conflict(frontier)) {
+    return;
   }
+  for (StampedEvent& event : std::span(marked.batch.events).first(marked.certain_prefix_size)) {
+    const std::int64_t end_ns = kIsLatest<Ends> ? event.stamp.earliest_ns : event.stamp.latest_ns;
+    if (frontier.intervals.reaches_time(end_ns, kUnorderedGroup) ||
+        frontier.times.reaches_time(event.get_time_ns(), kUnorderedGroup)) [[unlikely]] {
+      event.is_uncertain |=
+          frontier.intervals.reaches_time(end_ns, get_clock_index(event.source_index)) ||
+          frontier.times.reaches_time(event.get_time_ns(), event.source_index);
+    }
+  }
+  summarize_certain_events(marked);
 }
 
 void OverlapMarker::add_outside_ends(const OutsideEnds& ends, std::uint32_t source_index) {
@@ -171,9 +216,7 @@ Result<> OverlapMarker::add_batches(std::vector<MarkedBatch> batches) {
     later_events.add_frontier(batches[reverse_index].all_events.earliest);
   }
   is_consistent_ &= !released_certain_events_.has_conflict(later_events);
-  for (HeldBatch& held : held_batches_) {
-    held.later_events.add_frontier(later_events);
-  }
+  recent_events_.add_frontier(later_events);
   tbb::parallel_for(std::size_t{0}, batches.size(), [&](std::size_t index) {
     mark_against(batches[index], neighbors[index].latest);
     mark_against(batches[index], neighbors[index].earliest);
@@ -191,7 +234,17 @@ Result<std::optional<EventBatch>> OverlapMarker::release_batch(
   if (held_batches_.empty()) {
     return std::nullopt;
   }
+  if (summarized_count_ == 0) {
+    Frontier<EarliestEnds> later_events;
+    for (HeldBatch& held : std::views::reverse(held_batches_)) {
+      held.later_events = later_events;
+      later_events.add_frontier(held.marked.all_events.earliest);
+    }
+    summarized_count_ = held_batches_.size();
+    recent_events_ = events_after_stream_;
+  }
   auto& [marked, later_events] = held_batches_.front();
+  later_events.add_frontier(recent_events_);
   if (marked.batch.events.empty()) {
     CURLEW_ASSIGN_OR_RETURN(marked.batch, queued_batches_.pop_batch());
   }
@@ -210,6 +263,7 @@ Result<std::optional<EventBatch>> OverlapMarker::release_batch(
   }
   std::optional batch = std::move(marked.batch);
   held_batches_.pop_front();
+  --summarized_count_;
   return batch;
 }
 

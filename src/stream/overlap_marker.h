@@ -57,7 +57,7 @@ class OverlapMarker {
 
   OverlapMarker(std::vector<SourceOrder> sources, std::size_t max_byte_count);
 
-  /// `batch` is in time order. Thread-safe.
+  /// `batch` is in time order, and not empty. Thread-safe.
   [[nodiscard]] MarkedBatch mark_batch(EventBatch batch) const;
 
   /// Adds intervals of a source that precede or follow the whole stream. It takes effect with the
@@ -80,7 +80,7 @@ class OverlapMarker {
  private:
   struct HeldBatch {
     MarkedBatch marked;  ///< Its events are in `queued_batches_` until it is the oldest.
-    Frontier<EarliestEnds> later_events;
+    Frontier<EarliestEnds> later_events;  ///< See `summarized_count_`.
   };
 
   /// Each interface of a capture counts as a clock.
@@ -92,15 +92,20 @@ class OverlapMarker {
   [[nodiscard]] std::uint32_t get_overlap_group(std::uint32_t source_index) const;
   /// Events with equal times conflict unless their groups are equal.
   [[nodiscard]] std::uint32_t get_tie_group(std::uint32_t source_index) const;
+  /// Scans away from `outside`, and marks each event whose interval conflicts with it or with a
+  /// scanned event. Returns the ends of both.
   template <typename Ends>
-  void add_event(Frontier<Ends>& frontier, const StampedEvent& event) const;
-  /// Scans away from `outside`, and marks each event that conflicts with it or with a scanned
-  /// event. Returns the frontier of both.
-  template <typename Ends>
-  Frontier<Ends> mark_conflicts(std::span<StampedEvent> events,
-                                const Frontier<Ends>& outside) const;
-  /// Marks `events`, which all conflict with earlier ones, and adds them to `extent`.
+  Ends mark_overlaps(std::span<StampedEvent> events, Ends outside) const;
+  /// Marks the events that conflict with an event at the same time.
+  void mark_ties(std::span<StampedEvent> events) const;
+  /// Marks `events`, which all conflict with earlier ones, and adds their intervals to `extent`.
   void mark_covered_events(std::span<StampedEvent> events, Extent& extent) const;
+  /// These cover the events whose attribute bits under `mask` are just those of a synchronized one.
+  template <typename Ends>
+  [[nodiscard]] Ends find_interval_ends(std::span<const StampedEvent> events,
+                                        std::uint64_t mask) const;
+  template <typename Ends>
+  [[nodiscard]] Ends find_time_ends(std::span<const StampedEvent> events, std::uint64_t mask) const;
   void summarize_certain_events(MarkedBatch& marked) const;
   /// Marks the events that conflict with `frontier`, whose events are outside the batch.
   template <typename Ends>
@@ -110,6 +115,10 @@ class OverlapMarker {
   bool has_interfaces_ = false;
   bool checks_ties_ = false;  ///< Some sources share a clock, or one has unordered ties.
   std::deque<HeldBatch> held_batches_;
+  /// What follows one of the first this many held batches is its `later_events` and
+  /// `recent_events_`. They are computed again once none is left, so each batch costs O(1).
+  std::size_t summarized_count_ = 0;
+  Frontier<EarliestEnds> recent_events_;
   BatchQueue queued_batches_;
   std::int64_t last_time_ns_ = 0;
   Frontier<LatestEnds> earlier_events_;

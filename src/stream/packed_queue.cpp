@@ -15,7 +15,9 @@ PackedEvents pack_prefix(std::span<const StampedEvent> events) {
   std::array<std::uint64_t, stamp_format::kMaxBlockEventCount> words;
   events = events.first(std::min(events.size(), words.size()));
   const Stamp first = events[0].stamp;
-  if (std::max(get_distance_ns(first.earliest_ns, first.time_ns), get_distance_ns(first.time_ns, first.latest_ns)) > stamp_format::kMaxSynchronizedDistanceNs) {
+  if (std::max(get_distance_ns(first.earliest_ns, first.time_ns),
+               get_distance_ns(first.time_ns, first.latest_ns)) >
+      stamp_format::kMaxSynchronizedDistanceNs) {
     return {};
   }
   const PackedEvents::Base base{
@@ -32,7 +34,9 @@ PackedEvents pack_prefix(std::span<const StampedEvent> events) {
     const std::uint64_t earliest =
         get_distance_ns(earliest_ns, time_ns) - base.earliest_distance_ns;
     const std::uint64_t latest = get_distance_ns(time_ns, latest_ns) - base.latest_distance_ns;
-    if (time > PackedEvents::kTimeMask || ((earliest - PackedEvents::kMinOffset) | (latest - PackedEvents::kMinOffset)) >= 2 * PackedEvents::kMinOffset ||
+    if (time > PackedEvents::kTimeMask ||
+        ((earliest - PackedEvents::kMinOffset) | (latest - PackedEvents::kMinOffset)) >=
+            2 * PackedEvents::kMinOffset ||
         (event.get_attribute_bits() & ~StampedEvent::kUncertainBit) !=
             StampedEvent::kSynchronizedBit) {
       break;

@@ -13,8 +13,8 @@ constexpr std::size_t kMaxRunCount = stamp_format::kMaxBlockEventCount;
 /// This many events are expanded at a time, in the first-level cache.
 constexpr std::size_t kExpandedCount = 256;
 
-// Below a key's prefix is either kUnpackedBit and an index into the unpacked events, or the index of
-// a RunBase, the uncertain flag, and a byte for each distance.
+// Below a key's prefix is either kUnpackedBit and an index into the unpacked events, or the index
+// of a RunBase, the uncertain flag, and a byte for each distance.
 constexpr SortKey kUnpackedBit = SortKey{1} << (kIndexBitCount - 1);
 constexpr unsigned kFlagShift = 16;
 constexpr unsigned kBaseShift = 17;
@@ -75,7 +75,8 @@ bool RangeSorter::gather_into_keys(SourceCursor& cursor, std::int64_t max_time_n
   SortKey* key = first_key;
   const std::uint64_t* words = first;
   bool needs_base = false;
-  for (; words != end && (*words & PackedEvents::kTimeMask) <= max_offset_ns; words += kHasIdWords ? 2 : 1) {
+  for (; words != end && (*words & PackedEvents::kTimeMask) <= max_offset_ns;
+       words += kHasIdWords ? 2 : 1) {
     const std::uint64_t word = *words;
     const std::uint32_t bytes = get_distances(word) - reference;
     if ((bytes & 0xff00'ff00) != 0) [[unlikely]] {
@@ -108,8 +109,9 @@ void RangeSorter::unpack_run(SourceCursor& cursor, std::int64_t max_time_ns) {
     StampedEvent& event = unpacked_events_.emplace_back();
     event.stamp = run.base.get_stamp(*words);
     event.payload = run.layout == EventRun::Layout::kPacked ? run.next_id : words[1];
-    event.set_attribute_bits(cursor.source_index | StampedEvent::kSynchronizedBit |
-                             ((*words & PackedEvents::kUncertainBit) != 0 ? StampedEvent::kUncertainBit : 0));
+    event.set_attribute_bits(
+        cursor.source_index | StampedEvent::kSynchronizedBit |
+        ((*words & PackedEvents::kUncertainBit) != 0 ? StampedEvent::kUncertainBit : 0));
     add_unpacked_key(event.get_time_ns());
     run.next_id += run.id_step;
   }
@@ -204,9 +206,9 @@ void RangeSorter::sort_range(std::int64_t min_time_ns, const EventKey& last_key,
     gather_events(last_run + 1, cursors_.size(), last_ns - 1);
   }
 
-  sorted_keys_ = sort_keys(std::span(keys_).first(gathered_count_),
-                           std::span(scratch_keys_).first(gathered_count_), scale_,
-                           [this](std::uint32_t index) { return unpacked_events_[index].get_time_ns(); });
+  sorted_keys_ = sort_keys(
+      std::span(keys_).first(gathered_count_), std::span(scratch_keys_).first(gathered_count_),
+      scale_, [this](std::uint32_t index) { return unpacked_events_[index].get_time_ns(); });
 }
 
 void RangeSorter::expand_events(const SortKey* keys, std::span<StampedEvent> events) {
@@ -221,8 +223,10 @@ void RangeSorter::expand_events(const SortKey* keys, std::span<StampedEvent> eve
     }
     RunBase& base = bases[key >> kBaseShift & (kMaxBaseCount - 1)];
     const std::uint64_t time_ns = min_time_ns + (key >> kIndexBitCount);
-    const std::uint32_t earliest_distance_ns = base.earliest_distance_ns + static_cast<std::uint8_t>(key);
-    const std::uint32_t latest_distance_ns = base.latest_distance_ns + static_cast<std::uint8_t>(key >> 8);
+    const std::uint32_t earliest_distance_ns =
+        base.earliest_distance_ns + static_cast<std::uint8_t>(key);
+    const std::uint32_t latest_distance_ns =
+        base.latest_distance_ns + static_cast<std::uint8_t>(key >> 8);
     const std::uint64_t next_id = std::exchange(base.next_id, base.next_id + base.id_step);
     const std::uint64_t index_mask = 0 - std::uint64_t{base.has_id_words};
     const std::uint64_t attributes = base.source_index | StampedEvent::kSynchronizedBit |

@@ -221,8 +221,8 @@ Result<bool> SliceReader::read_batch(EventBatch& batch) {
       }
       rest = rest.subspan(chunk.size());
     }
-    events.erase(events.begin(), std::ranges::lower_bound(events, state.min_time_ns, {},
-                                                          &StampedEvent::get_time_ns));
+    events.erase(events.begin(),
+                 std::ranges::lower_bound(events, state.min_time_ns, {}, kGetTimeNs));
   } while (events.empty());
   return true;
 }

@@ -122,7 +122,7 @@ Result<> SpilledRuns::take_events(std::int64_t max_time_ns, std::size_t byte_cou
     }
   }
   std::erase_if(runs_, [](const Run& run) { return run.taken_count == run.event_count; });
-  if (!std::ranges::is_sorted(batch.events, {}, &StampedEvent::get_time_ns)) {
+  if (!std::ranges::is_sorted(batch.events, {}, kGetTimeNs)) {
     sort_input_events(batch);
   }
   return {};

@@ -35,9 +35,13 @@ bool StampReader::append_sorted(EventBatch& batch,
   return true;
 }
 
+bool StampReader::can_read_packed_events() const {
+  return has_packed_format() && !refiner_ && !options_.salvages && summary_.reordered_count == 0 &&
+         get_declared_disorder_ns() == 0;
+}
+
 std::optional<stamp_format::PackedEvents> StampReader::read_packed_events() {
-  if (refiner_ || options_.salvages || summary_.reordered_count > 0 ||
-      get_declared_disorder_ns() != 0) {
+  if (!can_read_packed_events()) {
     return std::nullopt;
   }
   stamp_format::PackedEvents events = make_packed_events();

@@ -91,6 +91,7 @@ class StampReader {
   /// Returns the next block in its packed form, if it has one and no event of the input is out of
   /// order. Otherwise, and at the end, read_refined_events() continues.
   [[nodiscard]] std::optional<stamp_format::PackedEvents> read_packed_events();
+  [[nodiscard]] bool can_read_packed_events() const;
 
   /// Returns the carried column that holds StampedEvent::payload, if that is an event identifier.
   [[nodiscard]] virtual std::optional<std::size_t> get_event_id_column() const { return {}; }
@@ -129,6 +130,7 @@ class StampReader {
   [[nodiscard]] std::int64_t get_max_time_ns() const { return max_time_ns_; }
 
  protected:
+  [[nodiscard]] virtual bool has_packed_format() const { return false; }
   /// As read_packed_events(). No event may precede get_max_time_ns().
   [[nodiscard]] virtual std::optional<stamp_format::DecodedSummary> decode_packed_events(
       stamp_format::PackedEvents& /*events*/) {

@@ -59,7 +59,7 @@ std::span<SortKey> sort_keys(std::span<SortKey> keys, std::span<SortKey> scratch
     const auto [first, last] = std::ranges::minmax(tied, {}, get_time_ns);
     const TimeScale finer(get_time_ns(first), get_time_ns(last), tied.size());
     for (SortKey& key : tied) {
-      key = finer.make_key(get_time_ns(key), get_event_index(key));
+      key = finer.make_key(get_time_ns(key), key % (SortKey{1} << kIndexBitCount));
     }
     const auto sorted = sort_keys(tied, scratch.first(tied.size()), finer, get_event_time_ns);
     std::memmove(tied.data(), sorted.data(), sorted.size_bytes());

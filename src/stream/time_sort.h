@@ -11,8 +11,8 @@
 
 namespace curlew {
 
-/// The leading bits of an event's time within its range, above bits that the sort keeps. Unless the prefix
-/// is the whole time, their low half must be the event's index.
+/// The leading bits of an event's time within its range, above bits that the sort keeps. Unless the
+/// prefix is the whole time, their low half must be the event's index.
 using SortKey = std::uint64_t;
 inline constexpr unsigned kIndexBitCount = 41;
 inline constexpr unsigned kMaxPrefixBitCount = 64 - kIndexBitCount;

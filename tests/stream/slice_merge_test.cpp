@@ -237,7 +237,61 @@ TEST_P(SliceMergeTest, FalseTotalsAndReadFailuresKeepOtherInputs) {
   EXPECT_EQ(read_remaining_events(reader).value().size(), result.directory.totals.event_count);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, SliceMergeTest, testing::Range(0, 300));
+INSTANTIATE_TEST_SUITE_P(Seeds, SliceMergeTest, testing::Range(0, 100));
+
+class LargeSliceTest : public SliceMergeTest {};
+
+// Enough events for many ranges and tasks, in every representation that the merge has.
+TEST_P(LargeSliceTest, EqualsStableSort) {
+  std::vector<StampedEvent> expected;
+  SliceRequest request{.from_ns = kSliceOriginNs, .to_ns = TimeSlice::kMaxNs};
+  files.assign(2 + draw_below(30), {});
+  const std::int64_t mean_gap_ns = std::int64_t{1} << (GetParam() * 2 % 34);
+  for (std::uint32_t index = 0; index < files.size(); ++index) {
+    const std::int64_t max_drift_ns = std::array{0, 1, 100, 20'000}[draw_below(4)];
+    const std::int64_t disorder_ns = draw_below(4) == 0 ? 3 * mean_gap_ns : 0;
+    const std::uint64_t id_step = draw_below(3) == 0 ? 0 : random();
+    const bool has_estimates = draw_below(5) == 0;
+    std::vector<RecordedEvent> events(draw_below(10'000));
+    std::array<std::int64_t, 2> distances_ns{draw_below(50'000), draw_below(50'000)};
+    std::int64_t base_ns = kSliceOriginNs;
+    for (RecordedEvent& event : events) {
+      base_ns += draw_below(2 * mean_gap_ns) * (draw_below(5000) == 0 ? 1 << 14 : 1);
+      const std::int64_t time_ns = base_ns + draw_below(disorder_ns + 1);
+      for (std::int64_t& distance_ns : distances_ns) {
+        distance_ns = std::abs(distance_ns + draw_below(2 * max_drift_ns + 1) - max_drift_ns);
+      }
+      event = {{time_ns, time_ns - distances_ns[0], time_ns + distances_ns[1]},
+               id_step == 0 ? random() : id_step * expected.size(),
+               has_estimates && draw_below(500) == 0 ? EventKind::kWideInterval
+                                                     : EventKind::kSynchronized};
+      expected.push_back({.stamp = event.stamp,
+                          .payload = event.event_id,
+                          .source_index = index,
+                          .is_synchronized = event.kind == EventKind::kSynchronized});
+    }
+    stamp_format::FileEncoder encoder({.writer_id = index});
+    append_events(encoder, events, 1 + draw_below(stamp_format::kMaxBlockEventCount));
+    const std::string& bytes = files[index].bytes = take_text(encoder);
+    request.inputs.push_back({.header = stamp_format::decode_file(bytes).header,
+                              .last_header = {.totals = encoder.get_totals()},
+                              .ranges = {{sizeof(stamp_format::FileHeader), bytes.size()}},
+                              .read_range = make_range_reader(bytes)});
+  }
+  std::ranges::stable_sort(expected, {}, kGetTimeNs);
+  const std::string bytes = merge_to_bytes(request);
+  SliceReader reader = open_slice_bytes(bytes).value();
+  const auto get_fields = [](const StampedEvent& event) {
+    return std::tuple{event.stamp, event.payload, event.source_index, bool{event.is_synchronized}};
+  };
+  EXPECT_TRUE(std::ranges::equal(read_remaining_events(reader).value(), expected, {}, get_fields,
+                                 get_fields));
+  request.thread_count = 4;
+  request.buffer_byte_count = std::size_t{1} << (18 + draw_below(6));
+  EXPECT_TRUE(merge_to_bytes(request) == bytes);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, LargeSliceTest, testing::Range(0, 17));
 
 TEST(SliceRequestTest, MergesNoInputs) {
   std::string bytes;

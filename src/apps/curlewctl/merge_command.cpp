@@ -167,7 +167,8 @@ Result<> write_output(const MergeArguments& arguments, StampMerger& merger,
         write_bytes(is_npy ? format_npy_header(0, record) : format_csv_header(merger)));
   }
   CURLEW_RETURN_IF_ERROR(write_merged_events(
-      merger, is_npy ? make_npy_encoder(merger, record) : make_csv_encoder(merger), write_bytes));
+      merger, is_npy ? make_npy_encoder(merger, record) : make_csv_encoder(merger), write_bytes,
+      is_npy ? choose_npy_thread_count(merger) : kMaxMergeThreadCount));
   if (rewrites_header) {
     CURLEW_RETURN_IF_ERROR(
         file->rewrite_prefix(format_npy_header(merger.get_summary().event_count, record)));
