@@ -88,10 +88,11 @@ void FleetQueues::resolve_epoch(WorkerPool& workers, const WaitHandler& handle_w
     prepare_slice(index / slice_count_, index % slice_count_, scratch_keys_[worker_index]);
   });
   // The only step that is sequential for each server. It is short unless speculation fails.
-  const bool is_join_short =
-      get_delayed_share() < kMaxSpeculativeLoad &&
-      std::ranges::none_of(servers_, &sim::ServerQueue::has_background_load, &ServerState::queue);
-  (is_join_short ? calling_thread : pool)
+  // Background requests are not in request_count_, and can outnumber the others by far.
+  const bool has_background_load =
+      std::ranges::any_of(servers_, &sim::ServerQueue::has_background_load, &ServerState::queue);
+  const bool is_join_short = get_delayed_share() < kMaxSpeculativeLoad;
+  (has_background_load ? workers : (is_join_short ? calling_thread : pool))
       .run_tasks(servers_.size(), [&](std::size_t index, std::size_t /*worker_index*/) {
         record_demands(index);
         join_slices(servers_[index]);
