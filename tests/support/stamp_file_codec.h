@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <span>
+#include <stdexcept>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -30,6 +31,19 @@ inline void append_events(FileEncoder& file, std::span<const RecordedEvent> even
   }
 }
 
+[[nodiscard]] inline std::optional<std::vector<RecordedEvent>> decode_through_packed_form(
+    PayloadDecoder& decoder, OpenBlock block) {
+  PackedEvents packed;
+  if (!decoder.decode_packed(block, kNoTimeNs, packed)) {
+    return std::nullopt;
+  }
+  std::vector<RecordedEvent> events;
+  for (std::size_t index = 0; index < packed.get_count(); ++index) {
+    events.push_back({packed.get_stamp(index), packed.get_event_id(index)});
+  }
+  return events;
+}
+
 struct DecodedFile {
   DecodeStatus status = DecodeStatus::kOk;  ///< Of the first defect, or kTruncated without an end.
   FileHeader header;
@@ -37,7 +51,7 @@ struct DecodedFile {
   std::vector<RecordedEvent> events;
 };
 
-/// Returns the contents of a stamp file up to its first defect.
+/// Returns the contents of a stamp file up to its first defect. Throws if the two decoders differ.
 [[nodiscard]] inline DecodedFile decode_file(std::string_view text) {
   static thread_local PayloadDecoder decoder;
   OpenBlock open_block;
@@ -60,8 +74,15 @@ struct DecodedFile {
       break;
     }
     std::vector<RecordedEvent> events(block.header.event_count);
-    if (!check(decoder.open_block(block.header, rest.subspan(sizeof(BlockHeader)), open_block)) ||
-        !check(decoder.decode_next(open_block, events))) {
+    if (!check(decoder.open_block(block.header, rest.subspan(sizeof(BlockHeader)), open_block))) {
+      break;
+    }
+    const auto packed_events = decode_through_packed_form(decoder, open_block);
+    check(decoder.decode_next(open_block, events));
+    if (packed_events && (file.status != DecodeStatus::kOk || *packed_events != events)) {
+      throw std::logic_error("decode_packed() and decode_next() disagree");
+    }
+    if (file.status != DecodeStatus::kOk) {
       break;
     }
     file.events.insert(file.events.end(), events.begin(), events.end());
