@@ -71,11 +71,11 @@ def read_frame_size(stream: io.BufferedReader) -> int:
 def read_batches(stream: io.BufferedReader) -> Iterator[StreamBatch]:
     """Parses the format `frames`. Raises EOFError if it ends anywhere but between two slices."""
     import numpy  # The rest of the package needs only the standard library.
-    import numpy.lib.format
 
+    npy_format: Any = numpy.lib.format  # It has no annotations.
     try:
-        numpy.lib.format.read_magic(stream)
-        _, _, record_type = numpy.lib.format.read_array_header_1_0(stream)
+        npy_format.read_magic(stream)
+        _, _, record_type = npy_format.read_array_header_1_0(stream)
     except ValueError as error:
         raise EOFError from error
     sources: list[str] = []

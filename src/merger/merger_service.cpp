@@ -23,6 +23,8 @@ constexpr Duration kExpectedWatermarkLag = milliseconds{180};
 /// Beyond one job for each thread. They retrieve blocks, wait for a source or sync meanwhile.
 constexpr std::size_t kExtraJobCount = 3;
 constexpr std::size_t kMaxBackgroundJobCount = 2;
+/// It includes the handshakes of all mergers that start together.
+constexpr std::chrono::seconds kFirstContactTimeout{5};
 constexpr milliseconds kTickInterval{10};
 constexpr milliseconds kPeerPollInterval{100};
 constexpr milliseconds kHeartbeatInterval{200};
@@ -47,6 +49,7 @@ class ThreadedMerger final : public MergerService {
 
   Result<> start_threads() {
     std::vector<std::string> locations;
+    locations.reserve(options_.sources.size());
     for (const StreamSource& source : options_.sources) {
       locations.push_back(source.location);
     }
@@ -67,7 +70,7 @@ class ThreadedMerger final : public MergerService {
     start_timer(kHeartbeatInterval, &ThreadedMerger::publish_status);
     start_timer(kRetentionInterval, &ThreadedMerger::apply_retention);
     // Concurrent jobs would each open their own connection to every source.
-    CURLEW_RETURN_IF_ERROR(poll_sources());
+    poll_sources_within(std::max<Duration>(options_.source_timeout, kFirstContactTimeout));
     CURLEW_RETURN_IF_ERROR(advance_time());
     start_timer(kPeerPollInterval, &ThreadedMerger::poll_sources);
     for (std::size_t index = 0; index < job_count_; ++index) {
@@ -207,13 +210,17 @@ class ThreadedMerger final : public MergerService {
   }
 
   Result<> poll_sources() {
+    poll_sources_within(options_.source_timeout);
+    return {};
+  }
+
+  void poll_sources_within(Duration timeout) {
     std::unique_lock lock(mutex_);
     const std::vector<std::size_t> indexes = scheduler_->list_sources_to_poll();
     lock.unlock();
-    observe_listings(indexes, source_set_->list_sources(
-                                  indexes, {}, Duration{},
-                                  std::chrono::steady_clock::now() + options_.source_timeout));
-    return {};
+    observe_listings(indexes,
+                     source_set_->list_sources(indexes, {}, Duration{},
+                                               std::chrono::steady_clock::now() + timeout));
   }
 
   void observe_listings(std::span<const std::size_t> indexes,

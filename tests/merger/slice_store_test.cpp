@@ -12,16 +12,16 @@
 namespace curlew {
 namespace {
 
-const SliceManifest kManifest{
+const SliceManifest sample_manifest{
     .interval = {1'800'000'000'000'000'000, 1'800'000'000'500'000'000},
     .revision = 2,
     .data = {0x1234, 5000, 77, {900, 800, 30, 20, 40'000, 50'000}},
     .sources = {{"a", SourceState::kComplete, {5, 6}, {{{7, 8}, "f.stamps", 128, 9000, 4000, 900}}},
                 {"b", SourceState::kGap, {1, 0}, {}, {"g.00000001.open.stamps"}},
                 {"c"}}};
-const MergerStatus kStatus{{500'000'000}, 1,    3,    99,   12,
-                           1000,          1020, 4000, true, {{1, {1003, 1004}}}};
-const StreamSettings kSettings{{500'000'000}, 1000, {{.name = "a", .lifetime = {5, 6}}}};
+const MergerStatus sample_status{{500'000'000}, 1,    3,    99,   12,
+                                 1000,          1020, 4000, true, {{1, {1003, 1004}}}};
+const StreamSettings sample_settings{{500'000'000}, 1000, {{.name = "a", .lifetime = {5, 6}}}};
 
 template <typename Record>
 void check_fixture(const std::string& name, const Record& expected) {
@@ -37,16 +37,16 @@ void check_fixture(const std::string& name, const Record& expected) {
 }
 
 TEST(StreamRecordTest, ReadsVersion1AndRejectsDamage) {
-  check_fixture("manifest-v1", kManifest);
-  check_fixture("status-v1", kStatus);
-  check_fixture("settings-v1", kSettings);
+  check_fixture("manifest-v1", sample_manifest);
+  check_fixture("status-v1", sample_status);
+  check_fixture("settings-v1", sample_settings);
 }
 
 class SliceStoreTest : public testing::Test {
  protected:
   static constexpr std::int64_t kSlice = 5999;
 
-  SliceStoreTest() { EXPECT_TRUE(store_.write_settings(kSettings)); }
+  SliceStoreTest() { EXPECT_TRUE(store_.write_settings(sample_settings)); }
 
   Result<SliceManifest> store_revision(std::uint64_t revision, std::int64_t slice = kSlice) {
     TemporaryData data = store_.create_temporary_data().value();

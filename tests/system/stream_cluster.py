@@ -16,6 +16,7 @@ from programs import (
     SOURCE_DIRECTORY,
     Process,
     find_free_port,
+    pause_processes,
     run_program,
     start_program,
     stop_process,
@@ -72,6 +73,7 @@ class StreamCluster(contextlib.ExitStack):
         self.writers: dict[str, Process] = {}
         self.mergers: dict[int, Process] = {}
         self.servers: dict[str, contextlib.ExitStack] = {}
+        self.server_processes: dict[str, Process] = {}
         self.writer_count = 0
         names = [*self.hosts, *(f"merger{index}" for index in range(merger_count))]
         self.ports: dict[str, int] = {}
@@ -103,9 +105,13 @@ class StreamCluster(contextlib.ExitStack):
             kind, self.directory / root, [f"127.0.0.1:{address[1]}"], self.certificates
         )
         self.servers[name] = self.enter_context(contextlib.ExitStack())
-        self.servers[name].enter_context(
+        self.server_processes[name] = self.servers[name].enter_context(
             start_nginx(self.directory / f"{name}-nginx", block, address)
         )
+
+    def pause_server(self, name: str) -> contextlib.AbstractContextManager[None]:
+        """The server's process group then accepts connections, and never answers."""
+        return pause_processes([-self.server_processes[name].pid])
 
     def stop_server(self, name: str) -> None:
         self.servers.pop(name).close()
@@ -177,7 +183,7 @@ class StreamCluster(contextlib.ExitStack):
         return list({manifest["from_ns"]: manifest for manifest in manifests}.values())
 
     def wait_for_slices(self, duration_ns: int) -> int:
-        """Waits until the stream is complete up to `duration_ns` from now, and returns that time."""
+        """Waits until the stream is complete up to `duration_ns` from now. Returns that time."""
         end_ns = get_slice_start(time.time_ns() + duration_ns)
         self.read_manifests(end_ns)
         return end_ns

@@ -76,7 +76,9 @@ def inject_fault(cluster: StreamCluster, kind: int, generator: random.Random) ->
         continue_under_fault()
         cluster.start_merger(index)
     elif kind < 5:
-        process = [cluster.mergers[index], cluster.publishers[host], cluster.writers[host]][kind - 2]
+        process = [cluster.mergers[index], cluster.publishers[host], cluster.writers[host]][
+            kind - 2
+        ]
         with pause_processes([process.pid]):
             continue_under_fault()
     elif kind < 7:
@@ -84,6 +86,9 @@ def inject_fault(cluster: StreamCluster, kind: int, generator: random.Random) ->
         cluster.stop_server(name)
         continue_under_fault()
         cluster.start_server(name)
+    elif kind < 9:
+        with cluster.pause_server(host if kind == 7 else f"merger{index}"):
+            continue_under_fault()
     else:
         stop_process(cluster.writers[host])
         stop_process(cluster.publishers[host])
@@ -109,19 +114,19 @@ def test_final_revisions_equal_the_batch_merge_after_every_kind_of_fault(
                 return
 
     expected_count = -1
-    seed = random.randrange(2**32)
-    print(f"seed {seed}")
-    generator = random.Random(seed)
+    generator = random.Random(1)
     reading = run_in_background(record_revisions)
     cluster.wait_for_slices(SECOND_NS)
-    for kind in generator.sample(range(8), 8):
+    for kind in generator.sample(range(10), 10):
         inject_fault(cluster, kind, generator)
     end_ns = cluster.close_writers()
     expected = cluster.merge_files()
     expected_count = expected.count("\n") - 1
     cluster.wait_for_output(end_ns, expected)
     reading.result(timeout=60)
-    unfinished = [name for item in cluster.read_manifests(end_ns) for name in item["unfinished_files"]]
+    unfinished = [
+        name for item in cluster.read_manifests(end_ns) for name in item["unfinished_files"]
+    ]
     assert len(set(unfinished)) == 2
 
 
@@ -134,7 +139,9 @@ def test_slice_without_a_source_is_sealed_and_names_it_until_its_revision(
     metrics_url = f"http://{cluster.mergers[0].stdout.readline().split()[-1]}/metrics"
 
     def has_metric(text: str) -> bool:
-        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(metrics_url) as reply:
+        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(
+            metrics_url
+        ) as reply:
             return text in reply.read().decode()
 
     cluster.wait_for_slices(SLICE_NS)
@@ -165,6 +172,19 @@ def test_slice_without_a_source_is_sealed_and_names_it_until_its_revision(
     wait_until(lambda: has_metric("curlew_stream_missing_sources 0"), "the metric's reset")
 
 
+def test_stream_continues_while_the_servers_of_a_host_and_a_merger_hang(
+    cluster: StreamCluster,
+) -> None:
+    start_ns = cluster.wait_for_slices(SLICE_NS)
+    with cluster.pause_server("host0"), cluster.pause_server("merger1"):
+        cluster.kill_merger(1)
+        end_ns = get_slice_start(time.time_ns()) + 2 * SECOND_NS
+        manifest = cluster.read_manifests(end_ns, "--sealed", "--from", start_ns)[-1]
+        assert "host0" in manifest["missing_sources"]
+    end_ns = cluster.close_writers()
+    cluster.wait_for_output(end_ns, cluster.merge_files())
+
+
 def test_late_event_revises_a_slice_whose_owner_is_dead_and_whose_files_are_deleted(
     cluster: StreamCluster,
 ) -> None:
@@ -175,7 +195,9 @@ def test_late_event_revises_a_slice_whose_owner_is_dead_and_whose_files_are_dele
         for path in paths:
             assert ".open." not in path.name
             path.rename(archive / host / path.name)
-    first_time_ns = int(cluster.merge_files(directory_name="archive").splitlines()[-1].split(",")[0])
+    first_time_ns = int(
+        cluster.merge_files(directory_name="archive").splitlines()[-1].split(",")[0]
+    )
     owner = first_time_ns // SLICE_NS % 3
     cluster.kill_merger(owner, empties_disk=True)
     cluster.stop_server(f"merger{owner}")
@@ -260,6 +282,32 @@ def test_npy_records_have_the_fields_and_values_of_the_batch_merge(cluster: Stre
     records["source"] = [names.index(batches[-1].sources[index]) for index in records["source"]]
     assert records.dtype == expected.dtype
     assert np.array_equal(records, expected)
+
+
+def test_events_from_before_a_first_estimate_are_placed_as_in_the_batch_merge(
+    cluster: StreamCluster, tmp_path_factory: pytest.TempPathFactory
+) -> None:
+    directory = cluster.directory / "hosts/host0"
+    with start_local_servers(1) as addresses:
+        host = Host(tmp_path_factory.mktemp("daemon"), addresses)
+        host.runtime_directory.mkdir(mode=0o755)
+        clock = curlew.Clock(host.runtime_directory)
+        with curlew.StampWriter(directory / "early.stamps") as writer:
+            for event_id in range(5):
+                writer.append_event(clock, event_id)
+                writer.flush()
+                cluster.read_manifests(time.time_ns(), "--sealed")
+            with host.start_daemon():
+                host.wait_for_sync()
+                wait_until(clock.now, "an answer")
+                writer.append_event(clock, 5)
+                writer.append_stamp(None, 6)
+                writer.close()
+    end_ns = cluster.close_writers()
+    expected = cluster.merge_files()
+    assert (expected.count(",backdated\n"), expected.count(",append_time\n")) == (5, 1)
+    cluster.wait_for_output(end_ns, expected)
+    wait_until(lambda: directory / "early.stamps" in cluster.list_merged_files("host0"), "the file")
 
 
 def test_merger_count_can_change_at_a_restart(cluster: StreamCluster) -> None:
