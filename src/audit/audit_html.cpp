@@ -121,7 +121,7 @@ void write_html_table(const AuditTable& table, std::size_t table_index,
 
 void write_audit_html(const FleetReport& report, const TextSink& write_text) {
   write_text(
-      fmt::format("{}{}</style>\n<h1>Curlew clock audit</h1>\n", kPageStart, kTimelineStyle));
+      fmt::format("{}{}</style>\n<h1>Curlew clock audit</h1>\n", kPageStart, get_timeline_style()));
   for (const AuditFinding& finding : make_findings(report)) {
     write_text(fmt::format("<p class=\"verdict {}\">{}</p>\n",
                            finding.is_passed ? "passed" : "failed", finding.text));

@@ -11,7 +11,9 @@
 
 namespace curlew {
 
-const std::string_view kTimelineStyle = R"(
+namespace {
+
+constexpr std::string_view kTimelineStyle = R"(
 .timeline { print-color-adjust: exact; -webkit-print-color-adjust: exact; }
 .timeline > div { display: grid; grid-template-columns: 28em minmax(0, 1fr); gap: 0 1em; padding: 0.2em 0;
                   align-items: center; break-inside: avoid; overflow-wrap: anywhere; }
@@ -26,8 +28,6 @@ const std::string_view kTimelineStyle = R"(
 @media screen and (max-width: 75rem) { .timeline > div { grid-template-columns: minmax(0, 1fr); } }
 @media screen and (max-width: 40rem) { .axis span:nth-child(even) { display: none; } }
 )";
-
-namespace {
 
 constexpr std::size_t kChartColumnCount = 200;
 constexpr std::size_t kMaxTimelineIncidentCount = 40;
@@ -108,6 +108,8 @@ std::string format_time_axis(const Period& period) {
 }
 
 }  // namespace
+
+std::string_view get_timeline_style() { return kTimelineStyle; }
 
 std::string format_timeline_html(const FleetReport& report) {
   const std::vector<AuditIncident>& incidents = report.incidents;

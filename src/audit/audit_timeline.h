@@ -7,8 +7,8 @@
 
 namespace curlew {
 
-/// The style rules that format_timeline_html() needs.
-extern const std::string_view kTimelineStyle;
+/// Returns the style rules that format_timeline_html() needs.
+[[nodiscard]] std::string_view get_timeline_style();
 
 /// Returns a chart of the failed hosts over the report's period, with a bar for each incident.
 [[nodiscard]] std::string format_timeline_html(const FleetReport& report);

@@ -91,6 +91,7 @@ std::string describe_failure(const FailedPeriod& failed) {
   append_sentences(
       limits, [](std::size_t index) { return kLimitSentences[index]; }, text);
   std::vector<std::string> numbers;
+  numbers.reserve(failed.incident_indexes.size());
   for (const std::size_t index : failed.incident_indexes) {
     numbers.push_back(std::to_string(index + 1));
   }

@@ -114,7 +114,7 @@ class ResponseReader final : public nlohmann::json_sax<nlohmann::json> {
 
 Result<std::vector<FleetSample>> parse_exporter_text(std::string_view text,
                                                      const ObservedHost& host) {
-  static const std::map<std::string_view, FleetMetric> kMetrics = {
+  static const std::map<std::string_view, FleetMetric> metrics_by_name = {
       {"curlew_daemon_up", FleetMetric::kHostCount},
       {"curlew_server_kind", FleetMetric::kPollerCount},
       {"curlew_server_fault_age_seconds", FleetMetric::kFaultAge},
@@ -142,7 +142,7 @@ Result<std::vector<FleetSample>> parse_exporter_text(std::string_view text,
     sample.labels.instance = host.name;
     sample.value = *value;
     last_samples[name] = sample;
-    if (const auto metric = kMetrics.find(name); metric != kMetrics.end()) {
+    if (const auto metric = metrics_by_name.find(name); metric != metrics_by_name.end()) {
       sample.metric = metric->second;
       sample.value = sample.metric <= FleetMetric::kPollerCount ? 1 : *value;
       samples.push_back(std::move(sample));

@@ -198,6 +198,23 @@ TEST(IncidentGroupingTest, SmallDelayTakesAQuarterOfTheSite) {
 
 using ExpectedIncident = std::tuple<IncidentCause, PathDirection, Names, std::vector<std::size_t>>;
 
+/// Some hosts of `site` each measure somewhat more than `least_fault`.
+ExpectedIncident add_random_delay(TestFleet& fleet, const std::string& site, Names servers,
+                                  const PathFault& least_fault, std::mt19937& random) {
+  const bool is_detour = least_fault.kind == PathFaultKind::kDetour;
+  std::vector<std::size_t> hosts = fleet.list_hosts(site);
+  const std::size_t min_count = 2 + (is_detour ? 0 : hosts.size() / 4);
+  hosts.resize(min_count + random() % (hosts.size() - min_count + 1));
+  std::ranges::sort(servers);
+  for (const std::size_t host : hosts) {
+    PathFault fault = least_fault;
+    fault.delay_increase += 1us * (random() % (is_detour ? 200 : 600));
+    fault.age += 1s * (random() % 20);
+    fleet.add_path_faults({host}, servers, fault);
+  }
+  return {is_detour ? kDetour : kCongestion, least_fault.direction, servers, hosts};
+}
+
 /// Adds a random subset of the kinds of fault, each on other servers, and returns their incidents.
 std::set<ExpectedIncident> add_random_faults(TestFleet& fleet, std::mt19937& random) {
   std::set<ExpectedIncident> expected;
@@ -226,26 +243,15 @@ std::set<ExpectedIncident> add_random_faults(TestFleet& fleet, std::mt19937& ran
     }
   }
   // A detour may include the liar, and the two delays may share hosts and servers.
-  const auto direction = draw_flag() ? PathDirection::kForward : PathDirection::kReverse;
-  for (const bool is_detour : {true, false}) {
-    std::vector<std::size_t> hosts = fleet.list_hosts(sites[random() % 2]);
-    const std::size_t min_count = 2 + (is_detour ? 0 : hosts.size() / 4);
-    hosts.resize(min_count + random() % (hosts.size() - min_count + 1));
-    Names names(servers.begin() + 1, servers.begin() + 2 + random() % 3);
-    std::ranges::sort(names);
+  std::array directions = {PathDirection::kForward, PathDirection::kReverse};
+  std::ranges::shuffle(directions, random);
+  for (const PathFault& fault :
+       {PathFault{PathFaultKind::kDetour, directions[0], 2900us, draw_age()},
+        PathFault{PathFaultKind::kCongestion, directions[1], 500us, draw_age()}}) {
     if (draw_flag()) {
-      continue;
+      const Names names(servers.begin() + 1, servers.begin() + 2 + static_cast<int>(random() % 3));
+      expected.insert(add_random_delay(fleet, sites[random() % 2], names, fault, random));
     }
-    PathFault fault{
-        is_detour ? PathFaultKind::kDetour : PathFaultKind::kCongestion,
-        is_detour ? direction : static_cast<PathDirection>(3 - static_cast<int>(direction))};
-    const Duration age = draw_age();
-    for (const std::size_t host : hosts) {
-      fault.delay_increase = 1us * (is_detour ? 2900 + random() % 200 : 500 + random() % 600);
-      fault.age = age + 1s * (random() % 20);
-      fleet.add_path_faults({host}, names, fault);
-    }
-    expected.insert({is_detour ? kDetour : kCongestion, fault.direction, names, hosts});
   }
   if (draw_flag()) {
     std::vector<std::size_t> hosts = fleet.list_hosts(sites[random() % sites.size()]);
