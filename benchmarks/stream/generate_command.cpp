@@ -57,7 +57,8 @@ class SimulatedHost {
         event = workload_.get_event(next_index_++);
       }
       stamp_format::EncodedBlock block = encode_block(events, encoder);
-      block.totals.clock_id = 1;
+      // Files with one clock identifier would count as the threads of one host.
+      block.totals.clock_id = 1 + (events[0].event_id >> SourceWorkload::kIndexBitCount);
       files_->write_block(block);
     }
   }

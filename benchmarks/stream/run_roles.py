@@ -132,10 +132,19 @@ def check_interval(options: Options, from_ns: int, to_ns: int) -> Any:
         *("curlewctl", "follow", *list_merger_options(options), "--from", from_ns, "--to", to_ns),
         *("--format", "npy", "--no-header"),
     ]
-    check_command = [*list_workload_options(options), "check", "--from-ns", from_ns, "--to-ns", to_ns]
+    check_command = [
+        *list_workload_options(options),
+        "check",
+        "--from-ns",
+        from_ns,
+        "--to-ns",
+        to_ns,
+    ]
     with start_program(*map(str, follow_command), stdout=subprocess.PIPE) as reader:
         output = subprocess.check_output(
-            build_command("stream_load", *check_command), stdin=reader.stdout, timeout=options.timeout
+            build_command("stream_load", *check_command),
+            stdin=reader.stdout,
+            timeout=options.timeout,
         )
         if reader.wait() != 0:
             raise RuntimeError("the reader failed")
@@ -145,7 +154,9 @@ def check_interval(options: Options, from_ns: int, to_ns: int) -> Any:
 def check_stream(options: Options) -> dict[str, float]:
     """Checks every event. Several readers take the slices in turn."""
     count = 1 if options.readers == 1 else round(options.duration / options.slice_length)
-    times_ns = [get_time_ns(options, options.duration * index / count) for index in range(count + 1)]
+    times_ns = [
+        get_time_ns(options, options.duration * index / count) for index in range(count + 1)
+    ]
     with concurrent.futures.ThreadPoolExecutor(options.readers) as pool:
         results = list(pool.map(check_interval, [options] * count, times_ns, times_ns[1:]))
     counts: collections.Counter[int] = collections.Counter()
@@ -232,7 +243,8 @@ def parse_options() -> Options:
     add("--readers", type=int, default=1)
     add("--kill-after", type=float, help="seconds of live load until `local` kills a merger")
     options = parser.parse_args()
-    if options.role != "local" and not (options.certificates and (options.start or not options.live)):
+    lacks_start = options.live and not options.start
+    if options.role != "local" and (lacks_start or not options.certificates):
         parser.error("this role needs --certificates, and --start with --live")
     options.start = options.start or (int(time.time()) + 25 if options.live else BACKLOG_START)
     options.merger_hosts = options.merger_hosts or ["127.0.0.1"] * options.merger_count

@@ -145,10 +145,10 @@ void SourceClient::cache_snapshot(std::shared_ptr<const Snapshot> snapshot,
   if (snapshot_ && (snapshot_ == snapshot || snapshot_->request_time > snapshot->request_time)) {
     return;
   }
-  limits_.free_cache_size += snapshot_ ? snapshot_->get_size() : 0;
+  free_cache_size_ += snapshot_ ? snapshot_->get_size() : 0;
   snapshot_.reset();
-  if ((limits_.free_cache_size -= snapshot->get_size()) < 0) {
-    limits_.free_cache_size += snapshot->get_size();
+  if ((free_cache_size_ -= snapshot->get_size()) < 0) {
+    free_cache_size_ += snapshot->get_size();
     return;
   }
   snapshot_ = std::move(snapshot);
@@ -160,52 +160,30 @@ void SourceClient::fetch_range(const ListedRange& range, std::span<std::byte> de
   const StampFileId id = range.file.get_id();
   std::unique_lock lock(mutex_);
   const bool is_recent = std::ranges::find(renamed_files_, id) == renamed_files_.end();
-  const auto call = std::make_shared<RangeCall>(RangeCall{
+  lock.unlock();
+  read_range(std::make_shared<RangeCall>(RangeCall{
       .id = id,
       .names = list_possible_names(range.file.name, is_recent),
       .read = {.offset = range.begin_offset, .destination = destination, .deadline = deadline},
-      .callback = std::move(callback)});
-  if (active_range_count_ == limits_.max_range_count) {
-    queued_ranges_.push_back(call);
-    return;
-  }
-  ++active_range_count_;
-  lock.unlock();
-  read_range(call);
-}
-
-void SourceClient::finish_range(const RangeCall& call, const Result<>& result) {
-  std::unique_lock lock(mutex_);
-  const SteadyTime now = steady_clock::now();
-  std::shared_ptr<RangeCall> next;
-  // The caller of an expired range has returned.
-  for (; !next && !queued_ranges_.empty(); queued_ranges_.pop_front()) {
-    next = queued_ranges_.front()->read.deadline > now ? queued_ranges_.front() : nullptr;
-  }
-  active_range_count_ -= next ? 0 : 1;
-  lock.unlock();
-  if (next) {
-    read_range(next);
-  }
-  call.callback(result);
+      .callback = std::move(callback)}));
 }
 
 void SourceClient::read_range(const std::shared_ptr<RangeCall>& call) {
   call->read.name = call->names[call->attempt_count++];
   reader_(call->read, [this, call](const Result<std::optional<std::string>>& result) {
     if (!result) {
-      finish_range(*call, name_error(call->read.name, result.error()));
+      call->callback(name_error(call->read.name, result.error()));
     } else if (*result) {
       if (call->attempt_count > 1 && call->attempt_count == call->names.size()) {
         const std::scoped_lock lock(mutex_);
         renamed_files_.push_front(call->id);
         renamed_files_.resize(std::min(renamed_files_.size(), kMaxRenamedFileCount));
       }
-      finish_range(*call, {});
+      call->callback({});
     } else if (call->attempt_count < call->names.size()) {
       read_range(call);
     } else {
-      finish_range(*call, make_input_error("{}: the file is gone", call->read.name));
+      call->callback(make_input_error("{}: the file is gone", call->read.name));
     }
   });
 }

@@ -17,17 +17,13 @@ class SourceClient {
   template <typename Value>
   using Callback = std::function<void(Result<Value>)>;
 
-  /// What all sources share.
-  struct Limits {
-    std::atomic<std::int64_t> free_cache_size = 0;
-    std::size_t max_range_count = 1;  ///< Read at once from a source, each over a connection.
-  };
-
-  SourceClient(SourceReader reader, Limits& limits) : reader_(std::move(reader)), limits_(limits) {}
+  /// `free_cache_size` is shared by all sources.
+  SourceClient(SourceReader reader, std::atomic<std::int64_t>& free_cache_size)
+      : reader_(std::move(reader)), free_cache_size_(free_cache_size) {}
 
   void list_interval(const StreamInterval& interval, std::chrono::nanoseconds max_age,
                      SteadyTime deadline, Callback<SourceListing> callback);
-  /// `destination` has the range's size. After `deadline`, the callback may be dropped.
+  /// `destination` has the range's size.
   void fetch_range(const ListedRange& range, std::span<std::byte> destination, SteadyTime deadline,
                    Callback<void> callback);
 
@@ -53,18 +49,15 @@ class SourceClient {
   void add_page(const std::shared_ptr<ListingCall>& call, const std::string& bytes);
   void cache_snapshot(std::shared_ptr<const Snapshot> snapshot, std::int64_t watermark_ns);
   void read_range(const std::shared_ptr<RangeCall>& call);
-  void finish_range(const RangeCall& call, const Result<>& result);
 
   const SourceReader reader_;
-  Limits& limits_;
+  std::atomic<std::int64_t>& free_cache_size_;
 
   std::mutex mutex_;  ///< Guards the members below.
   std::shared_ptr<const Snapshot> snapshot_;
   std::int64_t snapshot_watermark_ns_ = stamp_format::kNoTimeNs;
   /// The latest files that were found under their final names.
   std::deque<StampFileId> renamed_files_;
-  std::size_t active_range_count_ = 0;
-  std::deque<std::shared_ptr<RangeCall>> queued_ranges_;
   bool is_suspended_ = false;
   bool is_probing_ = false;
   SteadyTime next_probe_time_;

@@ -113,17 +113,18 @@ std::shared_ptr<std::byte[]> allocate_storage(std::size_t size) {
 class ConcurrentSourceSet final : public SourceSet {
  public:
   explicit ConcurrentSourceSet(const SourceSetOptions& options)
-      : limits_{static_cast<std::int64_t>(options.max_cache_size)},
+      : free_cache_size_(static_cast<std::int64_t>(options.max_cache_size)),
         pool_(std::max<std::size_t>(options.thread_count, 1)) {}
 
   Result<> add_sources(const std::vector<std::string>& locations, const SourceSetOptions& options) {
     const std::size_t thread_count = std::max<std::size_t>(options.thread_count, 1);
-    limits_.max_range_count =
+    const auto max_read_count =
         std::clamp<std::size_t>(kMaxConnectionCount / (locations.size() + 1), 1, 16);
     std::size_t url_count = 0;
     for (const std::string& location : locations) {
       if (location.find("://") == std::string::npos) {
-        sources_.emplace_back(pool_.make_reader(location), limits_);
+        sources_.emplace_back(limit_reads(pool_.make_reader(location), max_read_count),
+                              free_cache_size_);
         source_clients_.push_back(nullptr);
         continue;
       }
@@ -133,15 +134,16 @@ class ConcurrentSourceSet final : public SourceSet {
                          fmt::format("source {}: {}", sources_.size() + 1, error.message)};
           }));
       if (clients_.size() < thread_count) {
-        // A source with several ranges in a slice has a connection for each.
         const std::size_t connection_count =
-            2 * locations.size() / thread_count + kMaxActiveRequestCount;
+            max_read_count * locations.size() / thread_count + kMaxActiveRequestCount;
         CURLEW_ASSIGN_OR_RETURN(
             clients_.emplace_back(),
             HttpClient::create(options.credentials, kMaxActiveRequestCount, connection_count));
       }
       source_clients_.push_back(clients_[url_count++ % thread_count].get());
-      sources_.emplace_back(make_http_reader(*source_clients_.back(), location), limits_);
+      sources_.emplace_back(
+          limit_reads(make_http_reader(*source_clients_.back(), location), max_read_count),
+          free_cache_size_);
     }
     return {};
   }
@@ -235,7 +237,7 @@ class ConcurrentSourceSet final : public SourceSet {
     return results;
   }
 
-  SourceClient::Limits limits_;
+  std::atomic<std::int64_t> free_cache_size_;
   std::deque<SourceClient> sources_;
   std::vector<HttpClient*> source_clients_;  ///< Null for a directory.
   // These end first, because their threads use the sources.

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include <deque>
+#include <list>
 #include <shared_mutex>
 
 #include "stamp_source/stamp_directory.h"
@@ -40,7 +41,54 @@ Result<std::optional<std::string>> read_from_directory(const std::filesystem::pa
   return "";
 }
 
+class ReadLimiter {
+ public:
+  ReadLimiter(SourceReader reader, std::size_t max_count)
+      : reader_(std::move(reader)), free_count_(max_count) {}
+
+  void submit_read(SourceRead read, SourceReadCallback callback) {
+    std::unique_lock lock(mutex_);
+    if (free_count_ == 0) {
+      queue_.emplace_back(std::move(read), std::move(callback));
+      return;
+    }
+    --free_count_;
+    lock.unlock();
+    start_read(std::move(read), std::move(callback));
+  }
+
+ private:
+  void start_read(SourceRead read, SourceReadCallback callback) {
+    reader_(std::move(read), [this, callback = std::move(callback)](auto result) {
+      start_next_read();
+      callback(std::move(result));
+    });
+  }
+
+  void start_next_read() {
+    std::unique_lock lock(mutex_);
+    if (queue_.empty()) {
+      ++free_count_;
+      return;
+    }
+    auto [read, callback] = std::move(queue_.front());
+    queue_.pop_front();
+    lock.unlock();
+    start_read(std::move(read), std::move(callback));
+  }
+
+  const SourceReader reader_;
+  std::mutex mutex_;
+  std::size_t free_count_;
+  std::list<std::pair<SourceRead, SourceReadCallback>> queue_;
+};
+
 }  // namespace
+
+SourceReader limit_reads(SourceReader reader, std::size_t max_count) {
+  return std::bind_front(&ReadLimiter::submit_read,
+                         std::make_shared<ReadLimiter>(std::move(reader), max_count));
+}
 
 SourceReader make_http_reader(HttpClient& client, std::string base_url) {
   base_url += base_url.ends_with('/') ? "" : "/";

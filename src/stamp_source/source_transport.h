@@ -30,6 +30,9 @@ using SourceReader = std::function<void(SourceRead, SourceReadCallback)>;
 /// `client` must outlive the result.
 [[nodiscard]] SourceReader make_http_reader(HttpClient& client, std::string base_url);
 
+/// Returns a reader that passes up to `max_count` reads at once to `reader`, and queues the others.
+[[nodiscard]] SourceReader limit_reads(SourceReader reader, std::size_t max_count);
+
 /// Reads directories on its threads.
 class DirectoryReaderPool {
  public:

@@ -26,6 +26,8 @@ bool pause_publisher(const sigset_t& signals, long timeout_ns) {
 
 Result<int> publish_directory(const PublishOptions& options, const GlobalOptions& global) {
   constexpr long kUpdateIntervalNs = 50'000'000;
+  // As a writer's, so that a host without writers also replaces its listing only twice a second.
+  constexpr std::int64_t kWatermarkStepNs = 500'000'000;
   CURLEW_RETURN_IF_ERROR(check_not_negative("--watermark-delay", options.delay));
   if (std::error_code error; !std::filesystem::is_directory(options.directory, error)) {
     return make_input_error("{}: no such directory", options.directory.string());
@@ -47,7 +49,9 @@ Result<int> publish_directory(const PublishOptions& options, const GlobalOptions
             options.since ? options.since->time_since_epoch().count() : time_ns;
         CURLEW_ASSIGN_OR_RETURN(publisher, StampPublisher::open(options.directory, {start_ns}));
       }
-      CURLEW_ASSIGN_OR_RETURN(report, publisher->update_listing(time_ns - options.delay.count()));
+      const std::int64_t watermark_ns =
+          (time_ns - options.delay.count()) / kWatermarkStepNs * kWatermarkStepNs;
+      CURLEW_ASSIGN_OR_RETURN(report, publisher->update_listing(watermark_ns));
     }
     for (const std::string& warning : report.warnings) {
       if (std::ranges::find(previous_warnings, warning) == previous_warnings.end()) {

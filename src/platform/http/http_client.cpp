@@ -26,6 +26,10 @@ constexpr std::chrono::milliseconds kDeadlineCheckInterval{10};
 /// spread over several handles.
 constexpr std::size_t kConnectionsPerShard = 64;
 
+tl::unexpected<Error> make_timeout_error() {
+  return make_failure("{}", ::curl_easy_strerror(CURLE_OPERATION_TIMEDOUT));
+}
+
 class CurlClient final : public HttpClient {
  public:
   CurlClient(LoadedCredentials credentials, std::size_t max_active_count,
@@ -180,13 +184,17 @@ class CurlClient final : public HttpClient {
       if (queued.request.deadline > now) {
         return false;
       }
-      queued.callback(make_failure("{}", ::curl_easy_strerror(CURLE_OPERATION_TIMEDOUT)));
+      queued.callback(make_timeout_error());
       return true;
     });
   }
 
   void start_queued_requests() {
     for (; active_count_ < max_active_count_ && prepare_next_request(); queued_.pop_front()) {
+      if (queued_.front().request.deadline <= steady_clock::now()) {
+        queued_.front().callback(make_timeout_error());
+        continue;
+      }
       if (idle_.empty()) {
         idle_.emplace_front(credentials_);
       }
