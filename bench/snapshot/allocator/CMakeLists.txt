@@ -3,3 +3,5 @@
 add_library(curlew_snapshot_allocator OBJECT replaced_operators.cpp)
 target_link_libraries(curlew_snapshot_allocator PUBLIC curlew_snapshot)
 target_link_options(curlew_snapshot_allocator INTERFACE -no-pie LINKER:--build-id)
+install(FILES lintian-overrides DESTINATION ${CMAKE_INSTALL_DATADIR}/lintian/overrides
+        RENAME curlew-bench)
