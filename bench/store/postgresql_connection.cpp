@@ -22,6 +22,7 @@ using ResultHandle = std::unique_ptr<PGresult, decltype(&PQclear)>;
 constexpr std::chrono::seconds kInactivityTimeout{10};
 constexpr std::chrono::milliseconds kStopCheckInterval{20};
 constexpr Oid kByteaType = 17;
+constexpr std::string_view kIndexCorruptedState = "XX002";
 
 // A connection pooler may run each transaction in another session, so none relies on a session's
 // settings. A session that was abandoned in its wait for a standby keeps its row locks. Without
@@ -79,10 +80,14 @@ std::vector<SqlRow> read_rows(const PGresult& result) {
   return rows;
 }
 
+std::string_view get_sql_state(const PGresult& result) {
+  const char* field = PQresultErrorField(&result, PG_DIAG_SQLSTATE);
+  return field == nullptr ? "" : field;
+}
+
 /// Damaged data (class XX) and a missing privilege need the user.
 Error convert_error_result(const PGresult& result) {
-  const char* field = PQresultErrorField(&result, PG_DIAG_SQLSTATE);
-  const std::string_view state = field == nullptr ? "" : field;
+  const std::string_view state = get_sql_state(result);
   return {state.starts_with("XX") || state == "42501" ? ErrorKind::kBadInput : ErrorKind::kFailure,
           join_lines(PQresultErrorMessage(&result))};
 }
@@ -169,6 +174,19 @@ class PostgresqlConnection final : public SqlConnection {
 
   Result<std::vector<std::vector<SqlRow>>> commit_transaction(
       std::span<const SqlStatement> statements) override {
+    auto results = run_transaction(statements);
+    // Entries that lead to a lost page can refuse every insert, and the table has all their data.
+    if (!results && access_ == StoreAccess::kWrite && error_state_ == kIndexCorruptedState &&
+        run_transaction(std::array{SqlStatement{"REINDEX TABLE curlew_batches"}})) {
+      return run_transaction(statements);
+    }
+    return results;
+  }
+
+ private:
+  Result<std::vector<std::vector<SqlRow>>> run_transaction(
+      std::span<const SqlStatement> statements) {
+    error_state_.clear();
     warning_.clear();
     CURLEW_RETURN_IF_ERROR(send_statement({"BEGIN ISOLATION LEVEL READ COMMITTED"}));
     CURLEW_RETURN_IF_ERROR(send_statement({kTransactionSettings}));
@@ -190,7 +208,6 @@ class PostgresqlConnection final : public SqlConnection {
     return std::vector(results.begin() + 2, results.end() - 2);
   }
 
- private:
   tl::unexpected<Error> make_connection_failure() const {
     return make_failure("{}", join_lines(PQerrorMessage(connection_.get())));
   }
@@ -243,6 +260,7 @@ class PostgresqlConnection final : public SqlConnection {
         results.push_back(read_rows(*result));
       } else if (!error) {
         error = convert_error_result(*result);
+        error_state_ = get_sql_state(*result);
       }
     }
     if (PQtransactionStatus(connection_.get()) == PQTRANS_INERROR) {
@@ -275,6 +293,8 @@ class PostgresqlConnection final : public SqlConnection {
   }
 
   std::string warning_;
+  /// The SQLSTATE of the latest failed statement.
+  std::string error_state_;
   ConnectionHandle connection_;
   StoreAccess access_;
   std::stop_token stop_token_;
