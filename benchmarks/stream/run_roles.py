@@ -174,7 +174,8 @@ def check_stream(options: Options) -> dict[str, float]:
 
 def measure_retrieval(options: Options) -> None:
     command = build_command(
-        *("stream_load", *list_workload_options(options), "fetch"),
+        "stream_load",
+        *(*list_workload_options(options), "fetch"),
         *("--sources", write_source_list(options, 0), *get_client_options(options.certificates)),
         *("--slice-length", f"{options.slice_length}s", "--duration", f"{options.duration}s"),
     )

@@ -1,0 +1,54 @@
+# The sources of the live stream
+
+## Problem
+
+A merger takes every n-th slice from 4,000 hosts that serve static files. For one slice it needs each host's blocks, and must know
+whether more can come. Format 3 had only a synced size and a watermark in each block header. Nothing showed a writer's death, or
+spoke for a writer that does not exist yet.
+
+## The index
+
+| Option | Requests for a source and a slice | Why not |
+| --- | --- | --- |
+| Bisect the block headers over HTTP | About 20 for a file of 1 GB | One late event widens the disorder, and so every later range. |
+| Each merger follows each file | 1 | Each of n mergers reads all the bytes, so nothing scales. |
+| One listing of offsets by time | 2 | It grows by 200 KB an hour for each writer, and is read for each slice. |
+| **A listing of the last seconds, and pages of 30 s** | 2; a backlog adds a page for each 30 s and reuses the listing | |
+
+Only the last was built; the other counts are on paper. The publisher indexes blocks by the times of their events, so a late event
+adds one block to its own slice and changes no other. The index is a union of ranges, which is idempotent. A restarted publisher
+therefore indexes again from any checkpoint, and a merger unites a listing and a page that overlap. Counts of events were left out for that reason.
+
+**Invariant: a listing has every block that is expected before its watermark, or a gap for it. Whatever a later listing adds there is
+in its late changes.** `index_model_test.cpp` tests it with random late events, rotations, deaths and restarts. An empty disk, a damaged block,
+a file deleted too early and a pruned page are all the one case "gap".
+
+- A new index starts at the publisher's start. Starting at the first event would let one late event on an empty disk vouch for lost time.
+- A writer's lock is held by a mapping with `MADV_DONTFORK`. On a descriptor, a forked child would keep it and stop the host's watermark.
+  A classic POSIX lock would end when the application read its own file.
+- Writers synced at a random phase, so a slice waited up to 0.5 s for the last of them. They now sync 8 ms after their watermark passes
+  a multiple of 0.5 s, with the same number of syncs.
+
+## Retrieval
+
+`benchmarks/stream/run.sh fetch` with 4,000 sources over TLS, each on its own connection, on a loaded machine. Times are CPU time.
+
+| Change | Listing | Range of 63 KB |
+| --- | --- | --- |
+| One multi handle | 169 to 190 us | 310 to 334 us |
+| 64 connections for each handle, because libcurl 7.88 scans them all after each request | 82 to 91 us | 213 to 253 us |
+| Huge pages for the ranges | The same | 190 and 296 us: within the noise, although page faults were a tenth of the profile |
+
+The least is about 15 us for a request's system calls, and 0.5 ns a byte for one copy and AES-GCM at the measured 3.6 GB/s: 45 us for such a
+range. What remains is spread over the kernel (39%), allocation (22%) and libcurl (22%), on connections whose 60 KB of state have left
+the cache. Getting closer means an HTTP client of our own.
+
+Failures:
+
+- **Deadlines that included the merger's own queue.** A timeout closes a connection, and a handshake takes 4 to 5.7 ms. The first full
+  run timed out, reconnected and took 116 core-seconds instead of 88. A deadline now starts when the thread has capacity for the item, and a request stops
+  counting as active after idle time, not wall time.
+- **Concurrent slices opened several connections to each source**, each with its handshake and memory. All of a source's requests now share one limit.
+- **`ssl_ecdh_curve X25519` in nginx.** Half of a handshake was P-384, which the test machine's OpenSSL configuration prefers. The setting
+  added a round trip and saved a fifth. The groups are left to the system's policy.
+- **The benchmark gave all hosts one clock identifier**, so the merge ordered them as the threads of one host, a path that a fleet does not take.
