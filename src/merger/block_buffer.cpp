@@ -11,8 +11,8 @@ namespace {
 /// The most that one file gets in a batch, so that one source's backlog cannot crowd out the
 /// others.
 constexpr std::uint64_t kMaxFileBatchSize = 16 << 20;
-/// The transfers of a batch share the merger's network.
-constexpr Duration kTimeoutPerByte{5};
+/// The transfers of all jobs share the merger's network and threads.
+constexpr Duration kTimeoutPerByte{10};
 
 stamp_format::DecodeStatus check_block(stamp_format::Bytes bytes,
                                        const stamp_format::FileHeader& file, std::uint64_t offset,
@@ -73,9 +73,10 @@ Result<> BlockBuffer::fetch_blocks(std::span<NewBlocks> blocks) {
       requests.push_back({blocks[request.file_index].source_index, &request.range});
       byte_count += request.range.get_size();
     }
-    const auto deadline =
-        std::chrono::steady_clock::now() + timeout_ + byte_count * kTimeoutPerByte;
+    const auto deadline = std::chrono::steady_clock::now() + timeout_ +
+                          (pending_size_ += byte_count) * kTimeoutPerByte;
     FetchedRanges fetched = sources_.fetch_ranges(requests, byte_count, deadline);
+    pending_size_ -= byte_count;
     const bool has_timed_out = std::chrono::steady_clock::now() >= deadline;
     // The first batch stays in memory, so two are in memory at most.
     const bool stays_in_memory = storage_ == nullptr;

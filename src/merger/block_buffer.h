@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <optional>
 #include <vector>
@@ -15,9 +16,14 @@ namespace curlew {
 /// file. It keeps only whole blocks with valid checksums, and none after a file's first failure.
 class BlockBuffer {
  public:
-  BlockBuffer(SourceSet& sources, const SliceStore& store, std::size_t max_memory_size,
-              Duration timeout)
-      : sources_(sources), store_(store), max_memory_size_(max_memory_size), timeout_(timeout) {}
+  /// `pending_size` counts the bytes that all buffers are retrieving.
+  BlockBuffer(SourceSet& sources, std::atomic<std::uint64_t>& pending_size, const SliceStore& store,
+              std::size_t max_memory_size, Duration timeout)
+      : sources_(sources),
+        pending_size_(pending_size),
+        store_(store),
+        max_memory_size_(max_memory_size),
+        timeout_(timeout) {}
 
   /// Sets the results in `blocks`. Call it once. Fails only if the temporary file does.
   [[nodiscard]] Result<> fetch_blocks(std::span<NewBlocks> blocks);
@@ -52,6 +58,7 @@ class BlockBuffer {
                                     std::span<std::byte> bytes) const;
 
   SourceSet& sources_;
+  std::atomic<std::uint64_t>& pending_size_;
   const SliceStore& store_;
   std::size_t max_memory_size_;
   Duration timeout_;

@@ -25,6 +25,8 @@ constexpr std::size_t kExtraJobCount = 3;
 constexpr std::size_t kMaxBackgroundJobCount = 2;
 /// It includes the handshakes of all mergers that start together.
 constexpr std::chrono::seconds kFirstContactTimeout{5};
+/// During a larger outage, only the metrics name every source.
+constexpr std::size_t kMaxLoggedConditionCount = 100;
 constexpr milliseconds kTickInterval{10};
 constexpr milliseconds kPeerPollInterval{100};
 constexpr milliseconds kHeartbeatInterval{200};
@@ -146,6 +148,7 @@ class ThreadedMerger final : public MergerService {
                 .store = &store_,
                 .peers = peers_.get(),
                 .source_set = source_set_.get(),
+                .pending_fetch_size = &pending_fetch_size_,
                 .seal_timeout = options_.seal_timeout,
                 .source_timeout = options_.source_timeout,
                 .max_job_memory_size = options_.max_memory_size / 4 * 3 / job_count_,
@@ -176,7 +179,8 @@ class ThreadedMerger final : public MergerService {
   /// Logs a change of a condition. An empty `problem` means that there is none. Requires `mutex_`.
   void report_condition(const std::string& subject, const std::string& problem) {
     if (problem.empty() ? failing_subjects_.erase(subject) != 0
-                        : failing_subjects_.insert(subject).second) {
+                        : failing_subjects_.size() < kMaxLoggedConditionCount &&
+                              failing_subjects_.insert(subject).second) {
       options_.log_message(fmt::format("{}: {}", subject, problem.empty() ? "recovered" : problem));
     }
   }
@@ -321,6 +325,7 @@ class ThreadedMerger final : public MergerService {
   std::unique_ptr<SourceSet> source_set_;
   std::unique_ptr<MergerSet> peers_;
   MergeQueue merge_queue_{static_cast<int>(options_.thread_count)};
+  std::atomic<std::uint64_t> pending_fetch_size_ = 0;
   BuilderContext context_;
 
   std::mutex status_mutex_;  ///< Guards the status file and `settings_`. Precedes `mutex_`.

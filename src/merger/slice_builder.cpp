@@ -125,7 +125,8 @@ Result<std::optional<MergedData>> SliceBuilder::merge_revision(std::span<const M
                                                                std::span<NewBlocks> blocks) {
   // Two batches of blocks, and the merge's own buffer, share the job's memory.
   const std::size_t buffer_size = context_.max_job_memory_size / 3;
-  BlockBuffer buffer(*context_.source_set, *context_.store, buffer_size, context_.source_timeout);
+  BlockBuffer buffer(*context_.source_set, *context_.pending_fetch_size, *context_.store,
+                     buffer_size, context_.source_timeout);
   CURLEW_RETURN_IF_ERROR(buffer.fetch_blocks(blocks));
   SliceRequest request{.from_ns = job_.interval.begin_ns,
                        .to_ns = job_.interval.end_ns,

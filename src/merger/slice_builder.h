@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <map>
 
@@ -20,6 +21,7 @@ struct BuilderContext {
   const SliceStore* store = nullptr;
   MergerSet* peers = nullptr;
   SourceSet* source_set = nullptr;
+  std::atomic<std::uint64_t>* pending_fetch_size = nullptr;
   Duration seal_timeout{};
   Duration source_timeout{};
   std::size_t max_job_memory_size = 0;
