@@ -171,7 +171,8 @@ class StreamCluster(contextlib.ExitStack):
 
     def run_follow(self, end_ns: int, *arguments: object) -> subprocess.CompletedProcess[str]:
         return run_program(
-            *("curlewctl", "follow", *self.list_merger_options(), "--to", end_ns, *arguments),
+            "curlewctl",
+            *("follow", *self.list_merger_options(), "--to", end_ns, *arguments),
             timeout=60,
         )
 
@@ -207,7 +208,8 @@ class StreamCluster(contextlib.ExitStack):
 
     def list_merged_files(self, host: str, *arguments: object) -> list[Path]:
         result = run_program(
-            *("curlewctl", "list-merged", self.directory / "hosts" / host, "--source", host),
+            "curlewctl",
+            *("list-merged", self.directory / "hosts" / host, "--source", host),
             *(*self.list_merger_options(), *arguments),
         )
         assert result.returncode == 0, result.stderr

@@ -16,7 +16,8 @@ def generate_sources(directory: Path, rate: float, duration: str) -> list[object
     """Returns the workload's options."""
     workload = ["--source-count", SOURCE_COUNT, "--rate", rate, "--start-ns", START_NS]
     result = run_program(
-        *("stream_load", *workload, "generate", directory / "hosts", "--threads=2"),
+        "stream_load",
+        *(*workload, "generate", directory / "hosts", "--threads=2"),
         *("--local-count", SOURCE_COUNT, "--duration", duration),
     )
     assert result.returncode == 0, result.stderr
@@ -45,7 +46,8 @@ def test_slice_far_above_the_memory_limit_is_merged_within_it(tmp_path: Path) ->
         stdout=subprocess.PIPE,
     ) as reader:
         check = run_program(
-            *("stream_load", *workload, "check", "--from-ns", START_NS, "--to-ns", end_ns),
+            "stream_load",
+            *(*workload, "check", "--from-ns", START_NS, "--to-ns", end_ns),
             stdin=reader.stdout,
         )
         assert (check.returncode, reader.wait()) == (0, 0), check.stderr
@@ -93,7 +95,8 @@ def test_incompatible_restart_is_refused(
 def test_password_is_not_sent_to_a_merger_without_tls(tmp_path: Path) -> None:
     (tmp_path / "password").write_text("user:secret\n")
     result = run_program(
-        *("curlewctl", "follow", "--merger=http://127.0.0.1:1/"),
+        "curlewctl",
+        *("follow", "--merger=http://127.0.0.1:1/"),
         *("--password-file", tmp_path / "password"),
     )
     assert result.returncode == 2
