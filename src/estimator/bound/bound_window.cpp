@@ -98,6 +98,11 @@ bool BoundWindow::move_window(CounterTime min_start) {
       return false;
     }
   }
+  // Keeping the buffer, unless it is far too large, avoids holes in the heap.
+  if (std::vector<Exchange>& buffer = log_.exchanges; buffer.capacity() < 2 * buffer.size()) {
+    buffer = moved->log_.exchanges;
+    buffer.swap(moved->log_.exchanges);
+  }
   *this = std::move(*moved);
   return true;
 }

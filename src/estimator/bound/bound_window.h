@@ -31,12 +31,13 @@ class BoundWindow {
   }
 
   void add_exchange(const Exchange& exchange) {
-    bound_.add_exchange(log_.exchanges.emplace_back(exchange));
+    log_.add_exchange(exchange);
+    bound_.add_exchange(exchange);
   }
 
   /// The same, for a caller that has the `limits` of `exchange` under the bound's integrator.
   void add_exchange(const Exchange& exchange, const SourceLimits& limits) {
-    log_.exchanges.push_back(exchange);
+    log_.add_exchange(exchange);
     bound_.add_limits(exchange.server_index, limits);
   }
 

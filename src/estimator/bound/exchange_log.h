@@ -70,6 +70,15 @@ struct ExchangeLog {
         .subspan(get_begin_index(round_index));
   }
 
+  /// Adds `exchange` to the open round.
+  void add_exchange(const Exchange& exchange) {
+    // The exchanges are most of a host's memory, so their capacity does not double.
+    if (exchanges.size() == exchanges.capacity()) [[unlikely]] {
+      exchanges.reserve(exchanges.size() + exchanges.size() / 4 + kMaxServerCount);
+    }
+    exchanges.push_back(exchange);
+  }
+
   /// Whether the rounds from `counter` on replace the earlier ones: each server of those has
   /// several exchanges, and about as narrow a one, in every `period` that lies between `counter`
   /// and the last round. No declaration affects the result, and a further server can only make it

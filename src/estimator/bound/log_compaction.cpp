@@ -221,7 +221,7 @@ ExchangeLog make_compact_log(const ExchangeLog& log, const CompactionSettings& s
   if (!settings.drift) {
     // Until the next move, the log grows to about its present size.
     constexpr std::size_t kSlackDivisor = 16;
-    compact.exchanges.reserve(log.exchanges.size() + log.exchanges.size() / kSlackDivisor);
+    compact.exchanges.reserve(log.exchanges.size());
     compact.rounds.reserve(log.rounds.size() + log.rounds.size() / kSlackDivisor);
   }
   const std::vector<VoteRound>& rounds = log.rounds;

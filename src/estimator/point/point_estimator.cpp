@@ -75,16 +75,16 @@ void PointEstimator::close_block() {
   const double elapsed_s = block_end_s_ - clock_.get_trajectory().time_s;
   block_interval_s_ = elapsed_s;
   block_start_s_ = block_end_s_;
-  std::vector<RecentBlock> blocks(histories_.size());
-  for (std::size_t index = 0; index < blocks.size(); ++index) {
+  closed_blocks_.resize(histories_.size());
+  for (std::size_t index = 0; index < histories_.size(); ++index) {
     const RecentBlock& block = histories_[index].get_open_block();
-    blocks[index] = block.is_empty() ? excluded_histories_[index].get_open_block() : block;
+    closed_blocks_[index] = block.is_empty() ? excluded_histories_[index].get_open_block() : block;
     if (!excluded_histories_[index].get_open_block().is_empty()) {
       excluded_histories_[index] = {};
     }
   }
-  const double advance_us = clock_.fit_blocks(blocks, block_end_s_, get_long_term_slope_ppm(),
-                                              server_errors_.get_errors_us());
+  const double advance_us = clock_.fit_blocks(
+      closed_blocks_, block_end_s_, get_long_term_slope_ppm(), server_errors_.get_errors_us());
   const ClockFilter& filter = clock_.get_filter();
   const UncertainValue slope_ppm{filter.get_trajectory().slope_ppm,
                                  std::sqrt(filter.get_slope_variance_ppm2())};

@@ -144,6 +144,8 @@ class PointEstimator {
   /// The exchanges that the bound excludes. They serve only the local clock, because a server with
   /// a constant error still measures the rate.
   std::vector<PathHistory> excluded_histories_;
+  /// A buffer of close_block(), which is too large for the allocator's fast path.
+  std::vector<RecentBlock> closed_blocks_;
 
   std::optional<Baseline> baseline_;
   /// The counter has run without interruption since this time.
