@@ -149,7 +149,8 @@ AuditTable make_incident_table(const FleetReport& report) {
   AuditTable table{
       "Incidents",
       "Faults that hosts shared, by cause. A failed host was outside the tolerance during the "
-      "incident, although not necessarily because of it. Times are within about 20 s.",
+      "incident, although not necessarily because of it. A start is within about 20 s. An end can "
+      "be a minute late, or 3 minutes for a wrong server.",
       {"Number", "From", "To", "Hosts", "Failed hosts", "Cause", "What happened"}};
   for (const AuditIncident& incident : report.incidents) {
     table.rows.push_back({std::to_string(table.rows.size() + 1), format_begin(incident.period),
