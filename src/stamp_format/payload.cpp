@@ -206,8 +206,9 @@ Bytes PayloadEncoder::encode_events(std::span<const RecordedEvent> events) {
   return Bytes(payload_).first(output.pos);
 }
 
-PayloadDecoder::PayloadDecoder()
-    : context_(ZSTD_createDCtx(), ZSTD_freeDCtx),
+PayloadDecoder::PayloadDecoder(ChecksumFunction compute_crc)
+    : compute_crc_(compute_crc),
+      context_(ZSTD_createDCtx(), ZSTD_freeDCtx),
       columns_(kMaxColumnsSize),
       values_(kColumnCount * kMaxBlockEventCount) {
   if (!context_) {
@@ -221,7 +222,7 @@ DecodeStatus PayloadDecoder::open_block(const BlockHeader& header, Bytes bytes, 
   if (bytes.size() < header.payload_size) {
     return DecodeStatus::kTruncated;
   }
-  if (compute_checksum(bytes.first(header.payload_size)) != header.payload_checksum) {
+  if (compute_crc_(bytes.first(header.payload_size)) != header.payload_checksum) {
     return DecodeStatus::kPayloadChecksumMismatch;
   }
   if (header.event_count == 0) {

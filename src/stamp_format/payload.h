@@ -59,7 +59,10 @@ class OpenBlock {
 /// Keeps no state between blocks, so one for each thread serves any number of files.
 class PayloadDecoder {
  public:
-  PayloadDecoder();
+  using ChecksumFunction = std::uint32_t (*)(Bytes bytes);
+
+  /// A program can pass a faster CRC-32 than zlib's, on which the client library depends.
+  explicit PayloadDecoder(ChecksumFunction compute_crc = compute_checksum);
 
   /// open_block() checks the payload at the start of `bytes`, and finds any damage. `header` must
   /// come from decode_block_header(). decode_next() fills `events`, which is no longer than the
@@ -75,6 +78,7 @@ class PayloadDecoder {
                                                             PackedEvents& events);
 
  private:
+  ChecksumFunction compute_crc_;
   std::unique_ptr<ZSTD_DCtx_s, std::size_t (*)(ZSTD_DCtx_s*)> context_;
   std::vector<std::byte> columns_;
   std::vector<std::uint64_t> values_;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/checksum.h"
+
 namespace curlew {
 namespace {
 
@@ -9,7 +11,9 @@ namespace {
 constexpr std::size_t kMinBlockReadSize = 4096;
 
 stamp_format::PayloadDecoder& get_thread_decoder() {
-  thread_local stamp_format::PayloadDecoder decoder;
+  thread_local stamp_format::PayloadDecoder decoder([](stamp_format::Bytes bytes) {
+    return compute_crc32({reinterpret_cast<const std::uint8_t*>(bytes.data()), bytes.size()});
+  });
   return decoder;
 }
 

@@ -183,7 +183,7 @@ void RangeSorter::sort_range(std::int64_t min_time_ns, const EventKey& last_key,
   const auto [last_ns, last_source_index, last_event_index] = last_key;
   gathered_count_ = 0;
   bases_.clear();
-  event_ids_.assign(1, 0);
+  event_ids_.clear();
   unpacked_events_.clear();
   text_.clear();
   has_unsynchronized_events_ = false;
@@ -213,7 +213,8 @@ void RangeSorter::sort_range(std::int64_t min_time_ns, const EventKey& last_key,
 
 void RangeSorter::expand_events(const SortKey* keys, std::span<StampedEvent> events) {
   RunBase* const bases = bases_.data();
-  const std::uint64_t* const event_ids = event_ids_.data();
+  std::array<StampedEvent*, kExpandedCount> lookups;
+  std::size_t lookup_count = 0;
   const std::uint64_t min_time_ns = scale_.min_time_ns;
   for (StampedEvent& event : events) {
     const SortKey key = *keys++;
@@ -228,14 +229,19 @@ void RangeSorter::expand_events(const SortKey* keys, std::span<StampedEvent> eve
     const std::uint32_t latest_distance_ns =
         base.latest_distance_ns + static_cast<std::uint8_t>(key >> 8);
     const std::uint64_t next_id = std::exchange(base.next_id, base.next_id + base.id_step);
-    const std::uint64_t index_mask = 0 - std::uint64_t{base.has_id_words};
+    lookups[lookup_count] = &event;
+    lookup_count += base.has_id_words ? 1 : 0;
     const std::uint64_t attributes = base.source_index | StampedEvent::kSynchronizedBit |
                                      (key >> kFlagShift & 1) * StampedEvent::kUncertainBit;
-    event.payload = event_ids[next_id & index_mask] | (next_id & ~index_mask);
+    event.payload = next_id;
     event.stamp = {static_cast<std::int64_t>(time_ns),
                    static_cast<std::int64_t>(time_ns - earliest_distance_ns),
                    static_cast<std::int64_t>(time_ns + latest_distance_ns)};
     event.set_attribute_bits(attributes);
+  }
+  // In a loop of their own, these cache misses overlap.
+  for (StampedEvent* const event : std::span(lookups).first(lookup_count)) {
+    event->payload = event_ids_[event->payload];
   }
 }
 

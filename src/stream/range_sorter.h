@@ -83,7 +83,7 @@ class RangeSorter {
   std::vector<SortKey> scratch_keys_;
   std::size_t gathered_count_ = 0;
   std::vector<RunBase> bases_;
-  std::vector<std::uint64_t> event_ids_;  ///< Starts with 0.
+  std::vector<std::uint64_t> event_ids_;
   std::vector<StampedEvent> unpacked_events_;
   std::string text_;
   bool has_unsynchronized_events_ = false;
