@@ -14,12 +14,13 @@ namespace {
 // A range should repay its visit to each source, and otherwise be small enough for a core's cache.
 // journal/merge-kernel.md has the measurements.
 constexpr std::size_t kEventsPerVisit = 24;
-constexpr std::size_t kTextEventsPerVisit = 5;
+constexpr std::size_t kTextEventsPerVisit = 2;
 constexpr std::size_t kMinRangeSize = 8192;
 constexpr std::size_t kMaxRangeSize = 262'144;
-constexpr std::size_t kSampleStride = 1024;
+constexpr std::size_t kSampleStride = 512;
 /// Each task costs a further visit to each source.
 constexpr std::size_t kMaxTaskCount = 8;
+constexpr std::size_t kMaxTextTaskCount = 16;
 constexpr std::size_t kSerialBatchSize = 2048;
 constexpr std::size_t kParallelBatchSize = 16'384;
 
@@ -88,7 +89,7 @@ void MergeRound::split_into_ranges(const EventKey& last_key) {
                                    kMinRangeSize, kMaxRangeSize);
   task_count_ =
       std::min({range_count, static_cast<std::size_t>(tbb::this_task_arena::max_concurrency()),
-                has_text ? SIZE_MAX : kMaxTaskCount});
+                has_text ? kMaxTextTaskCount : kMaxTaskCount});
   range_count = (range_count + task_count_ / 2) / task_count_ * task_count_;
   mean_range_size_ = event_count / range_count;
   for (std::size_t range = 1; range < range_count; ++range) {

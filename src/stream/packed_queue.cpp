@@ -76,7 +76,7 @@ std::size_t EventRun::skip_events_until(std::int64_t max_time_ns) {
     return static_cast<std::int64_t>(base.time_ns + (word & mask)) <= max_time_ns;
   };
   std::size_t first = 0;
-  std::size_t count = 64;
+  std::size_t count = is_packed ? 64 : 4;
   const std::size_t total_count = get_count();
   for (; first + count < total_count && is_included(first + count); count *= 2) {
     first += count;

@@ -185,7 +185,7 @@ void RangeSorter::sort_range(std::int64_t min_time_ns, const EventKey& last_key,
   bases_.clear();
   event_ids_.clear();
   unpacked_events_.clear();
-  text_.clear();
+  text_.reserve(last_text_size_ + last_text_size_ / 4);
   has_unsynchronized_events_ = false;
   scale_ = TimeScale(min_time_ns, last_ns, expected_count);
   prefetch_count_ = std::min(expected_count * 5 / 4 / cursors_.size() + 8, kMaxPrefetchCount);
@@ -206,6 +206,7 @@ void RangeSorter::sort_range(std::int64_t min_time_ns, const EventKey& last_key,
     gather_events(last_run + 1, cursors_.size(), last_ns - 1);
   }
 
+  last_text_size_ = text_.size();
   sorted_keys_ = sort_keys(
       std::span(keys_).first(gathered_count_), std::span(scratch_keys_).first(gathered_count_),
       scale_, [this](std::uint32_t index) { return unpacked_events_[index].get_time_ns(); });
@@ -248,7 +249,8 @@ void RangeSorter::expand_events(const SortKey* keys, std::span<StampedEvent> eve
 EventBatch RangeSorter::take_batch(std::size_t max_count) {
   const std::size_t count =
       text_.empty() ? std::min(max_count, sorted_keys_.size()) : sorted_keys_.size();
-  EventBatch batch{.text = text_, .may_have_unsynchronized_events = has_unsynchronized_events_};
+  EventBatch batch{.text = std::exchange(text_, {}),
+                   .may_have_unsynchronized_events = has_unsynchronized_events_};
   batch.events.reserve(count);
   std::array<StampedEvent, kExpandedCount> buffer;
   while (batch.events.size() < count) {

@@ -86,6 +86,7 @@ class RangeSorter {
   std::vector<std::uint64_t> event_ids_;
   std::vector<StampedEvent> unpacked_events_;
   std::string text_;
+  std::size_t last_text_size_ = 0;
   bool has_unsynchronized_events_ = false;
   TimeScale scale_{0, 0, 0};
   std::size_t prefetch_count_ = 0;
