@@ -61,6 +61,6 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   const slice_format::Segment segment{
       0, last_time_ns, event_count, static_cast<std::uint32_t>(bytes.size()), compute_crc32(bytes)};
   const SliceDirectory directory{0, 1000, {event_count}, std::vector<SliceSource>(3)};
-  check_sealed_slice(bytes, encode_directory(directory, {&segment, 1}).value());
+  check_sealed_slice(bytes, slice_format::encode_directory(directory, {&segment, 1}).value());
   return 0;
 }
