@@ -7,6 +7,7 @@
 #include <array>
 #include <map>
 #include <system_error>
+#include <tuple>
 
 #include "client/cancellation_deferral.h"
 #include "client/owned_descriptor.h"
@@ -18,15 +19,25 @@ namespace {
 constexpr std::int64_t kMaxTimestampAgeNs = 10'000'000'000;
 
 /// Receives the kernel's notification of a step, which samples miss if a second step cancels it.
+///
+/// Invariant: the descriptor was found to be the timer after the last step. The kernel advances
+/// CLOCK_MONOTONIC_COARSE at each step, as well as at each tick, so one check for each value of
+/// that clock suffices. See journal/audit-speed.md.
 class StepTimer {
  public:
   /// Returns whether the system clock may have been stepped since the previous call, which includes
   /// that the application has closed the timer.
   bool take_notification() {
-    pollfd entry{timer_.get_number(), POLLIN};
+    if (const std::int64_t time_ns = read_posix_clock_ns(CLOCK_MONOTONIC_COARSE);
+        std::exchange(check_time_ns_, time_ns) != time_ns) {
+      checked_number_ = timer_.get_number();
+    }
+    // A timer is never writable, so POLLOUT shows most reuses of its number before the next check.
+    pollfd entry{checked_number_, POLLIN | POLLOUT};
     if (entry.fd >= 0 && ::poll(&entry, 1, 0) <= 0) {
       return false;
     }
+    check_time_ns_.reset();
     // Reading the timer would hide the step from a forked process that shares it.
     timer_ = create_timer();
     return true;
@@ -43,6 +54,9 @@ class StepTimer {
   }
 
   OwnedDescriptor timer_ = create_timer();
+  /// The last result of `timer_.get_number()`, and CLOCK_MONOTONIC_COARSE before that call.
+  int checked_number_ = -1;
+  std::optional<std::int64_t> check_time_ns_;
 };
 
 /// Converts system times in chunks, whose arrays take 19 KB and so stay in the first-level cache.
@@ -162,19 +176,28 @@ class __attribute__((visibility("hidden"))) SystemTimeConverter::Sampler {
 
   /// Takes a sample. Returns the map, or nullptr while it must not be used.
   const SystemClockMap* update_map(const Clock& clock) {
-    std::ignore = clock.read_counter();  // May attach another page.
-    const ClockPage& page = clock.get_page();
-    const std::uint64_t counter_key = SharedMemory::load(page.counter_key);
-    const std::uint64_t ticks_per_second = SharedMemory::load(page.ticks_per_second);
-    const ClockSample sample =
-        sample_system_clock([&clock] { return clock.read_counter(); }, ticks_per_second);
+    const auto read_description = [&clock] {
+      const ClockPage& page = clock.get_page();
+      return std::tuple{SharedMemory::load(page.counter_key),
+                        SharedMemory::load(page.ticks_per_second),
+                        SharedMemory::load(page.counter_kind)};
+    };
+    auto description = read_description();
+    const auto& [counter_key, ticks_per_second, counter_kind] = description;
+    ClockSample sample;
+    // A read of the counter may attach another page, and the sample is then repeated.
+    for (bool is_current = false; !is_current;) {
+      sample = sample_system_clock([&clock] { return clock.read_counter(); }, ticks_per_second);
+      const auto later_description = read_description();
+      is_current = std::exchange(description, later_description) == later_description;
+    }
     if (ticks_per_second == 0 || !has_valid_counter(sample)) {
       sample_candidates();
       return nullptr;
     }
     if (std::exchange(counter_key_, counter_key) != counter_key || !map_) {
       map_.emplace(ticks_per_second);
-      const auto entry = candidates_.find(SharedMemory::load(page.counter_kind));
+      const auto entry = candidates_.find(counter_kind);
       if (entry != candidates_.end() && has_valid_counter(entry->second.last_sample)) {
         map_->add_sample(entry->second.last_sample);
       }

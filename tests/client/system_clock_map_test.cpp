@@ -402,5 +402,33 @@ TEST(SystemTimeConverterTest, RefusesAtOnceAndLongAfterAStepThatNoSampleShows) {
   EXPECT_EQ(convert_current_time(), ClockStatus::kUnknown);
 }
 
+// No poll(2) distinguishes these descriptors from the timer. A step also advances the coarse clock.
+TEST(SystemTimeConverterTest, RefusesAfterAnIdleDescriptorReplacedItsTimerAndTheCoarseClockMoved) {
+  const TemporaryDirectory directory;
+  TestPage page(directory.get_path());
+  const Clock clock(directory.get_path());
+  std::array<int, 2> pipe_numbers{};
+  ASSERT_EQ(::pipe(pipe_numbers.data()), 0);
+  const FileDescriptor read_end = adopt_descriptor(pipe_numbers[0], "pipe");
+  const FileDescriptor write_end = adopt_descriptor(pipe_numbers[1], "pipe");
+  const FileDescriptor timer =
+      adopt_descriptor(::timerfd_create(CLOCK_REALTIME, 0), "timerfd_create");
+  for (const int replacement : {read_end.get(), timer.get()}) {
+    page.publish_time();
+    const int timer_descriptor = open_file("/dev/null", O_RDONLY).value().get();
+    SystemTimeConverter converter(clock);
+    const auto convert_current_time = [&] {
+      return converter.convert_system_time(read_posix_clock_ns(CLOCK_REALTIME)).status;
+    };
+    ASSERT_NE(convert_current_time(), ClockStatus::kUnknown);
+    const FileDescriptor reused = adopt_descriptor(::dup2(replacement, timer_descriptor), "dup2");
+    const std::int64_t coarse_time_ns = read_posix_clock_ns(CLOCK_MONOTONIC_COARSE);
+    while (read_posix_clock_ns(CLOCK_MONOTONIC_COARSE) == coarse_time_ns) {
+    }
+    EXPECT_EQ(convert_current_time(), ClockStatus::kUnknown);
+    EXPECT_GE(::fcntl(reused.get(), F_GETFD), 0);
+  }
+}
+
 }  // namespace
 }  // namespace curlew
