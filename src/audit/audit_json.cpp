@@ -1,3 +1,4 @@
+#include <fmt/compile.h>
 #include <fmt/format.h>
 
 #include "audit/audit_format.h"
@@ -26,8 +27,13 @@ class JsonObjectWriter {
   void write_element(const Json& element) {
     std::string text = format_json(element);
     text.pop_back();
-    write_text_((element_count_ == 0 ? "\n    " : ",\n    ") + text);
-    ++element_count_;
+    write_element_text(text);
+  }
+
+  /// `text` is a JSON value on one line.
+  void write_element_text(std::string_view text) {
+    write_text_(element_count_++ == 0 ? "\n    " : ",\n    ");
+    write_text_(text);
   }
 
   void finish_object() {
@@ -70,6 +76,28 @@ Json make_period_json(const Period& period, const Json& details = Json::object()
                  {"duration_ns", period.get_duration().count()}};
   object.update(details);
   return object;
+}
+
+/// Returns a JSON object in `buffer`. There can be one for each second, and a Json would take five
+/// times as long. No value needs escaping.
+std::string_view format_violation(const GradedPeriod& violation, fmt::memory_buffer& buffer) {
+  const Period& period = violation.period;
+  buffer.clear();
+  fmt::format_to(
+      fmt::appender(buffer),
+      FMT_COMPILE(
+          R"({{"from":"{}","to":"{}","duration_ns":{},"kind":"{}","max_bound_ns":{},"reasons":[)"),
+      format_time(period.begin), format_time(period.end), period.get_duration().count(),
+      get_name(violation.grade),
+      violation.max_bound != Duration::zero() ? fmt::format_int(violation.max_bound.count()).c_str()
+                                              : "null");
+  std::string_view separator;
+  for (const std::string_view name : list_names<ServiceLimit>(violation.limits)) {
+    fmt::format_to(fmt::appender(buffer), FMT_COMPILE(R"({}"{}")"), std::exchange(separator, ","),
+                   name);
+  }
+  buffer.append(std::string_view("]}"));
+  return {buffer.data(), buffer.size()};
 }
 
 Json make_shares_json(const Period& period, const GradeDurations& durations, const Json& details) {
@@ -207,11 +235,9 @@ void write_audit_json(const AuditReport& report, const TextSink& write_text) {
   members.update(make_host_json(report.host));
   JsonObjectWriter writer(members, write_text);
   writer.start_array("violations");
+  fmt::memory_buffer buffer;
   report.violations.visit_elements([&](const GradedPeriod& violation) {
-    writer.write_element(make_period_json(
-        violation.period, {{"kind", get_name(violation.grade)},
-                           {"max_bound_ns", make_bound_json(violation.max_bound)},
-                           {"reasons", list_names<ServiceLimit>(violation.limits)}}));
+    writer.write_element_text(format_violation(violation, buffer));
   });
   writer.start_array("gaps");
   report.gaps.visit_elements(

@@ -66,8 +66,12 @@ void join_failed_periods(std::vector<FailedPeriod>& periods, std::size_t max_cou
   const auto get_separation = [](auto later) { return later->period.begin - later[-1].period.end; };
   while (periods.size() > max_count) {
     auto closest = periods.begin() + 1;
-    for (auto later = closest; later != periods.end(); ++later) {
-      closest = get_separation(later) < get_separation(closest) ? later : closest;
+    Duration min_separation = get_separation(closest);
+    for (auto later = closest + 1; later != periods.end(); ++later) {
+      if (const Duration separation = get_separation(later); separation < min_separation) {
+        min_separation = separation;
+        closest = later;
+      }
     }
     FailedPeriod& joined = closest[-1];
     joined.period.end = closest->period.end;

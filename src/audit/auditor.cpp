@@ -74,7 +74,10 @@ Auditor::Auditor(const AuditSettings& settings, ContradictionFinder finder)
 void Auditor::add_block(const HistoryBlock& block, bool is_thinned) {
   is_before_period_ = is_before_period_ && is_thinned;
   ungraded_block_count_ += is_before_period_ ? 1 : 0;
-  lookahead_.add_block(block, std::bind_front(&Auditor::grade_block, this));
+  // Unlike the result of std::bind_front(), this fits into a std::function without an allocation.
+  lookahead_.add_block(block, [this](const HistoryBlock& dated_block, const Segment& estimate) {
+    grade_block(dated_block, estimate);
+  });
 }
 
 void Auditor::grade_block(const HistoryBlock& block, const Segment& later_estimate) {
@@ -90,14 +93,18 @@ void Auditor::grade_block(const HistoryBlock& block, const Segment& later_estima
   system_clock_grader_.start_block(block, transition);
   status_explainer_.start_block(block, transition);
   has_declarations_ = has_declarations_ || may_have_declarations(block);
-  const auto add_span = [&](ServedSpan& span) {
+  ServedSpan completed_span;
+  const auto add_span = [&](const ServedSpan& recorded_span) {
     if (!is_graded) {
       return;
     }
-    if (!has_declarations_ && !span.undeclared_margins &&
-        (span.segment.flags & kRouteCompensatedFlag) == 0) {
-      span.undeclared_margins.emplace();
+    const bool needs_margins = !has_declarations_ && !recorded_span.undeclared_margins &&
+                               (recorded_span.segment.flags & kRouteCompensatedFlag) == 0;
+    if (needs_margins) {
+      completed_span = recorded_span;
+      completed_span.undeclared_margins.emplace();
     }
+    const ServedSpan& span = needs_margins ? completed_span : recorded_span;
     span_grader_.add_span(span);
     system_clock_grader_.add_span(span);
     traceability_tracker_.add_span(span, dater_);
@@ -125,8 +132,8 @@ void Auditor::grade_block(const HistoryBlock& block, const Segment& later_estima
   last_block_end_ = block_period.end;
 
   AuditedHost& host = report_.host;
-  host.machine_id = block.counter_identity.machine_id;
-  host.host_name = block.host_name;
+  update_text(host.machine_id, block.counter_identity.machine_id);
+  update_text(host.host_name, block.host_name);
   if (const Period part = requested_period_.intersect_with(untraceable_period.value_or(Period{}));
       !part.is_empty()) {
     host.untraceable_period = host.untraceable_period.value_or(part).extend_over(part);

@@ -108,7 +108,7 @@ void ContradictionFinder::close_open_steps() {
 
 void ContradictionFinder::update_run(const HistoryBlock& block, BlockTransition transition) {
   if (const CounterIdentity& identity = block.counter_identity;
-      identity.machine_id != machine_id_) {
+      !is_same_text(identity.machine_id, machine_id_)) {
     if (identity.boot_id != run_key_.boot_id) {
       close_open_steps();
     }
@@ -215,6 +215,7 @@ PeriodSet ContradictionFinder::list_unrefined_periods() const {
 }
 
 [[gnu::always_inline]] inline void ContradictionFinder::add_span(const ServedSpan& span) {
+  const UnixTime end_time = dater_.estimate_time(span.end_counter);
   if (const Segment& segment = span.segment; segment.span_ticks != 0) {
     holdover_tracker_.add_span(span, dater_);
     // A daemon that restarted without a calibration, or reacquired at once, raised no alarm here.
@@ -229,22 +230,22 @@ PeriodSet ContradictionFinder::list_unrefined_periods() const {
       check_step_across_reboot(segment);
     }
     if (segment.fresh_ticks != 0) {
-      tenure_tracker_.add_fresh_segment(last_fresh_time_ ? last_fresh_segment_ : Segment{},
+      static constexpr Segment kNoSegment;
+      tenure_tracker_.add_fresh_segment(last_fresh_time_ ? last_fresh_segment_ : kNoSegment,
                                         segment);
     }
     tenure_tracker_.mark_answer();
     last_answering_segment_ = segment;
     has_contradiction_alarm_ = false;
-    last_answer_period_ = {dater_.estimate_time(segment.start_counter),
-                           dater_.estimate_time(span.end_counter)};
+    last_answer_period_ = {dater_.estimate_time(segment.start_counter), end_time};
     first_answer_time_ = first_answer_time_.value_or(last_answer_period_->begin);
     if (segment.fresh_ticks != 0 || !last_fresh_time_) {
       last_fresh_segment_ = segment;
-      last_fresh_time_ = dater_.estimate_time(segment.start_counter);
+      last_fresh_time_ = last_answer_period_->begin;
       max_fresh_ticks_ = std::max(max_fresh_ticks_, segment.fresh_ticks);
     }
   }
-  last_span_end_ = dater_.estimate_time(span.end_counter);
+  last_span_end_ = end_time;
 }
 
 Period ContradictionFinder::get_unconfirmed_period() const {
@@ -266,7 +267,7 @@ void ContradictionFinder::mark_contradiction(FailureCause cause) {
 
 /// The wide bounds of a holdover, or of the first answers after a contradiction, can each overlap
 /// both sides of a step.
-void ContradictionFinder::check_time_steps(const Segment& segment) {
+[[gnu::always_inline]] inline void ContradictionFinder::check_time_steps(const Segment& segment) {
   bool has_step = false;
   if (contradicted_segment_) [[unlikely]] {
     if (has_contradiction_alarm_ || 2 * get_width_ns(segment) < get_width_ns(compared_segment_)) {
@@ -285,12 +286,15 @@ void ContradictionFinder::check_time_steps(const Segment& segment) {
   }
 }
 
-bool ContradictionFinder::check_time_step(const Segment& previous, const Segment& segment,
-                                          bool has_alarm) {
+[[gnu::always_inline]] inline bool ContradictionFinder::check_time_step(const Segment& previous,
+                                                                        const Segment& segment,
+                                                                        bool has_alarm) {
   if (previous.span_ticks == 0 || segment.start_counter <= previous.start_counter) {
     return false;
   }
-  return check_interval({previous, get_elapsed_ns(previous, segment)}, segment, has_alarm);
+  const double elapsed_ns = get_elapsed_ns(previous, segment);
+  return !is_change_within_bounds(previous, segment, elapsed_ns) &&
+         check_interval({previous, elapsed_ns}, segment, has_alarm);
 }
 
 /// Nothing shows since when the servers were wrong before a step, unless it undoes the previous

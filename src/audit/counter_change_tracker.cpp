@@ -24,7 +24,8 @@ double get_nominal_ns_per_tick(const HistoryBlock& block) {
 }  // namespace
 
 void CounterChangeTracker::start_block(const HistoryBlock& block, const Segment& last_segment) {
-  if (CounterRunKey key = block.get_run_key(); key != run_key_) {
+  if (!block.has_run_key(run_key_)) {
+    CounterRunKey key = block.get_run_key();
     if (key.boot_id == run_key_.boot_id && key.source_name != run_key_.source_name) {
       extend_interval(block, last_segment);
     } else {

@@ -6,7 +6,7 @@
 namespace curlew {
 
 void EstimateLookahead::add_block(const HistoryBlock& block, const Handler& handle_block) {
-  if (block.get_run_key() != run_key_) {
+  if (!block.has_run_key(run_key_)) {
     release_blocks(handle_block);
     run_key_ = block.get_run_key();
     has_estimate_ = false;

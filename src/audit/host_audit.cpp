@@ -13,7 +13,8 @@ namespace {
 
 bool is_from_machine(const HistoryBlock& block, const std::string& machine_id) {
   const std::string& block_machine_id = block.counter_identity.machine_id;
-  return block_machine_id == machine_id || equals_ignoring_case(block_machine_id, machine_id);
+  return is_same_text(block_machine_id, machine_id) ||
+         equals_ignoring_case(block_machine_id, machine_id);
 }
 
 }  // namespace

@@ -13,7 +13,9 @@ bool has_host_name_id(const HistoryBlock& block) {
 }  // namespace
 
 void MachineContradictions::add_block(const HistoryBlock& block) {
-  lookahead_.add_block(block, std::bind_front(&ContradictionFinder::add_block, &finder_));
+  lookahead_.add_block(block, [this](const HistoryBlock& dated_block, const Segment& estimate) {
+    finder_.add_block(dated_block, estimate);
+  });
 }
 
 ContradictionFinder MachineContradictions::take_finder() {
@@ -23,7 +25,10 @@ ContradictionFinder MachineContradictions::take_finder() {
 }
 
 void MachineAliasScanner::add_own_block(const HistoryBlock& block) {
-  boot_ids_.insert(block.counter_identity.boot_id);
+  if (const std::string& boot_id = block.counter_identity.boot_id;
+      boot_ids_.empty() || !is_same_text(boot_id, last_boot_id_)) {
+    boot_ids_.insert(last_boot_id_ = boot_id);
+  }
   has_host_name_id_ = has_host_name_id_ || has_host_name_id(block);
 }
 

@@ -42,6 +42,7 @@ class MachineAliasScanner {
 
  private:
   std::set<std::string> boot_ids_;
+  std::string last_boot_id_;
   bool has_host_name_id_ = false;
 };
 

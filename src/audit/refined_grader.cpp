@@ -44,8 +44,9 @@ UnixTime interpolate_time(const Period& period, double fraction) {
 
 }  // namespace
 
-void RefinedGrader::add_answers(const Segment& segment, CounterTicks begin_counter,
-                                CounterTicks end_counter, const Period& period) {
+[[gnu::noinline]] void RefinedGrader::add_answers(const Segment& segment,
+                                                  CounterTicks begin_counter,
+                                                  CounterTicks end_counter, const Period& period) {
   if (PendingAnswers* last =
           graded_count_ < pending_answers_.size() ? &pending_answers_.back() : nullptr;
       last != nullptr && last->end_counter == begin_counter && last->period.end == period.begin &&
@@ -69,14 +70,15 @@ void RefinedGrader::finish_run() {
   refiner_ = {};
 }
 
-void RefinedGrader::grade_answers_before(CounterTicks end_counter) {
+[[gnu::flatten]] void RefinedGrader::grade_answers_before(CounterTicks end_counter) {
   RefinedLimits limits;
   for (; graded_count_ < pending_answers_.size() &&
          pending_answers_[graded_count_].begin_counter < end_counter;
        ++graded_count_) {
     const PendingAnswers& answers = pending_answers_[graded_count_];
     if (!limits.contains(answers.begin_counter)) {
-      limits = refiner_.find_limits(answers.begin_counter);
+      limits = refiner_.find_limits(answers.begin_counter, search_hint_);
+      search_hint_ = limits.hint;
     }
     if (answers.end_counter <= limits.end_counter) {
       grade_answers(answers, limits);
@@ -84,7 +86,7 @@ void RefinedGrader::grade_answers_before(CounterTicks end_counter) {
       add_failure(answers.period);
     }
   }
-  if (2 * graded_count_ >= pending_answers_.size()) {
+  if (4 * graded_count_ >= 3 * pending_answers_.size()) {
     pending_answers_.erase(
         pending_answers_.begin(),
         pending_answers_.begin() + static_cast<std::ptrdiff_t>(std::exchange(graded_count_, 0)));

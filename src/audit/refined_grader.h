@@ -43,6 +43,7 @@ class RefinedGrader {
 
   Duration tolerance_;
   BoundRefiner refiner_;
+  ProofSearchHint search_hint_;
   std::vector<PendingAnswers> pending_answers_;
   /// Of `pending_answers_`.
   std::size_t graded_count_ = 0;

@@ -19,7 +19,8 @@ class RefinedHistory {
   /// Blocks are added in the order of the history.
   void add_block(const HistoryBlock& block);
 
-  [[nodiscard]] RefinedLimits find_limits(const CounterRunKey& run_key, CounterTicks counter) const;
+  [[nodiscard]] RefinedLimits find_limits(const CounterRunKey& run_key, CounterTicks counter,
+                                          ProofSearchHint hint) const;
 
   /// As RefinedLimits::refine_time(), but uses no proof that later evidence puts in doubt.
   [[nodiscard]] RecordedTime refine_time(const RefinedLimits& limits, const RecordedTime& served,

@@ -3,9 +3,11 @@
 #include <algorithm>
 #include <atomic>
 #include <limits>
+#include <ranges>
 #include <utility>
 
 #include "audit/boot_id_text.h"
+#include "common/sorted_search.h"
 
 namespace curlew {
 namespace {
@@ -76,7 +78,7 @@ ValueRange SystemTimeRangeFinder::add_block(const HistoryBlock& block) {
 void FirstEstimates::add_block(const HistoryBlock& block) {
   const auto span = std::ranges::find_if(block.spans, has_estimate, &ServedSpan::segment);
   if (span != block.spans.end() &&
-      (segments_.empty() || segments_.back().first != block.get_run_key())) {
+      (segments_.empty() || !block.has_run_key(segments_.back().first))) {
     segments_.emplace_back(block.get_run_key(), span->segment);
   }
 }
@@ -105,10 +107,10 @@ void Restamper::add_block(const HistoryBlock& block) {
 
 std::size_t Restamper::get_run_index(const HistoryBlock& block) const {
   // The first blocks of a run may precede its first span.
-  return runs_.size() - (!runs_.empty() && runs_.back().key == block.get_run_key() ? 1 : 0);
+  return runs_.size() - (!runs_.empty() && block.has_run_key(runs_.back().key) ? 1 : 0);
 }
 
-Restamper::Cursor Restamper::find_segment(CounterTicks counter) const {
+Restamper::Cursor Restamper::find_segment(CounterTicks counter, const Cursor& previous) const {
   Cursor cursor{.begin_counter = counter, .end_counter = std::numeric_limits<CounterTicks>::max()};
   for (const Run& run : runs_) {
     if (counter < run.last_span.end_counter) {
@@ -116,7 +118,9 @@ Restamper::Cursor Restamper::find_segment(CounterTicks counter) const {
     } else if (counter < run.unrecorded_end_counter) {
       return {};
     }
-    const auto span = std::ranges::upper_bound(run.spans, counter, {}, &ServedSpan::end_counter);
+    const std::size_t span_index =
+        find_upper_bound_index(run.spans, counter, &ServedSpan::end_counter, previous.span_index);
+    const auto span = run.spans.begin() + static_cast<std::ptrdiff_t>(span_index);
     if (span == run.spans.end()) {
       continue;
     }
@@ -126,12 +130,14 @@ Restamper::Cursor Restamper::find_segment(CounterTicks counter) const {
         return {};
       }
       cursor.run_index = &run - runs_.data();
+      cursor.span_index = span_index;
     }
     cursor.end_counter =
         std::min(cursor.end_counter, has_counter ? span->end_counter : span->begin_counter);
   }
   if (cursor.segment != nullptr && refined_history_) {
-    cursor.limits = refined_history_->find_limits(runs_[cursor.run_index].key, counter);
+    cursor.limits =
+        refined_history_->find_limits(runs_[cursor.run_index].key, counter, previous.limits.hint);
     cursor.end_counter = std::min(cursor.end_counter, cursor.limits.end_counter);
   }
   return cursor;
@@ -139,7 +145,7 @@ Restamper::Cursor Restamper::find_segment(CounterTicks counter) const {
 
 Reading Restamper::convert_counter(CounterTicks counter, Cursor& cursor) const {
   if (counter < cursor.begin_counter || counter >= cursor.end_counter) {
-    cursor = find_segment(counter);
+    cursor = find_segment(counter, cursor);
   }
   if (cursor.segment == nullptr) {
     return {.counter = counter, .status = ClockStatus::kUnknown};
@@ -160,7 +166,7 @@ Reading Restamper::convert_counter(CounterTicks counter, Cursor& cursor) const {
 
 RecordedTime Restamper::estimate_counter(CounterTicks counter, Cursor& cursor) const {
   if (counter < cursor.begin_counter || counter >= cursor.end_counter) {
-    cursor = find_segment(counter);
+    cursor = find_segment(counter, cursor);
   }
   if (cursor.segment == nullptr) {
     return {};
@@ -187,11 +193,29 @@ Restamper::Run& Restamper::select_run(const HistoryBlock& block) {
     if (run.key.source_name == block.counter_identity.source_name &&
         is_start_of_page(first_span, run.last_span)) {
       run.unrecorded_end_counter = get_unrecorded_end(first_span, run.last_span);
-    } else if (run.key == block.get_run_key()) {
+    } else if (block.has_run_key(run.key)) {
       return run;
     }
   }
   return runs_.emplace_back(Run{.key = block.get_run_key()});
+}
+
+void SystemTimeRestamper::SampleRunIndex::add_sample(std::int64_t time_ns, std::size_t run_index) {
+  if (sequences_.empty() || sequences_.back().run_index != run_index ||
+      time_ns < sequences_.back().times_ns.back()) {
+    sequences_.push_back({run_index});
+  }
+  sequences_.back().times_ns.push_back(time_ns);
+}
+
+std::optional<std::size_t> SystemTimeRestamper::SampleRunIndex::find_run_index(
+    std::int64_t time_ns) const {
+  for (const SampleSequence& sequence : std::views::reverse(sequences_)) {
+    if (std::ranges::binary_search(sequence.times_ns, time_ns)) {
+      return sequence.run_index;
+    }
+  }
+  return std::nullopt;
 }
 
 void SystemTimeRestamper::add_block(const HistoryBlock& block) {
@@ -222,7 +246,7 @@ void SystemTimeRestamper::add_block(const HistoryBlock& block) {
     const bool is_step_reported =
         index + 1 < samples.size() && samples[index + 1] == samples[index];
     boots_.back().clock_map.add_sample(samples[index], is_step_reported, block.max_slew_ppm);
-    boots_.back().run_indexes_by_sample_time[samples[index].system_time_ns] = run_index;
+    boots_.back().sample_runs.add_sample(samples[index].system_time_ns, run_index);
     samples_.push_back(
         {samples[index].system_time_ns, samples[index].monotonic_time_ns, boots_.back().id_hash});
   }
@@ -254,12 +278,15 @@ const SystemTimeRestamper::Boot* SystemTimeRestamper::locate_time(std::int64_t t
   const std::optional<SampleInterval>& interval = cursor.interval;
   if (cursor.clock_map != &boot->clock_map || cursor.resolution_ns != resolution_ns || !interval ||
       !interval->contains(time_ns)) {
-    cursor = {&boot->clock_map, resolution_ns,
-              boot->clock_map.find_interval(time_ns, resolution_ns)};
-    cursor.boot_id_hash = boot->id_hash;
-    if (interval && boot->run_indexes_by_sample_time.contains(interval->end_time_ns)) {
-      cursor.run_index = boot->run_indexes_by_sample_time.at(interval->end_time_ns);
+    if (std::exchange(cursor.clock_map, &boot->clock_map) != &boot->clock_map) {
+      cursor.counter_cursor = {};
     }
+    cursor.resolution_ns = resolution_ns;
+    cursor.interval =
+        boot->clock_map.find_interval(time_ns, resolution_ns, interval ? interval->end_index : 0);
+    cursor.boot_id_hash = boot->id_hash;
+    cursor.run_index =
+        interval ? boot->sample_runs.find_run_index(interval->end_time_ns) : std::nullopt;
   }
   return interval ? &*boot : nullptr;
 }

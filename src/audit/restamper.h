@@ -6,7 +6,6 @@
 #include <optional>
 #include <string>
 #include <string_view>
-#include <unordered_map>
 #include <vector>
 
 #include "audit/refined_history.h"
@@ -66,6 +65,8 @@ class Restamper {
     /// Of the run that served `segment`.
     std::size_t run_index = 0;
     RefinedLimits limits;
+    /// Of the span of `segment` in its run.
+    std::size_t span_index = 0;
   };
 
   /// Keeps in memory only the history of the counter values from `min_counter` to `max_counter`.
@@ -111,8 +112,8 @@ class Restamper {
   };
 
   Run& select_run(const HistoryBlock& block);
-  /// Returns an empty cursor if `counter` has no unique answer.
-  [[nodiscard]] Cursor find_segment(CounterTicks counter) const;
+  /// Returns an empty cursor if `counter` has no unique answer. Searches from `previous`.
+  [[nodiscard]] Cursor find_segment(CounterTicks counter, const Cursor& previous) const;
 
   CounterTicks min_counter_;
   CounterTicks max_counter_;
@@ -178,11 +179,26 @@ class SystemTimeRestamper {
   [[nodiscard]] std::optional<std::string_view> get_slew_warning() const;
 
  private:
+  /// Maps the system time of each sample to the index of the last run that recorded it.
+  class SampleRunIndex {
+   public:
+    void add_sample(std::int64_t time_ns, std::size_t run_index);
+    [[nodiscard]] std::optional<std::size_t> find_run_index(std::int64_t time_ns) const;
+
+   private:
+    /// Consecutive samples of one run, whose times do not descend.
+    struct SampleSequence {
+      std::size_t run_index = 0;
+      std::vector<std::int64_t> times_ns;
+    };
+    std::vector<SampleSequence> sequences_;
+  };
+
   struct Boot {
     CounterIdentity identity;
     SystemClockMap clock_map;
     Restamper restamper;
-    std::unordered_map<std::int64_t, std::size_t> run_indexes_by_sample_time;
+    SampleRunIndex sample_runs;
     std::size_t id_hash = 0;
   };
 

@@ -11,6 +11,11 @@ namespace {
 /// A server that changes its reference ID with each reply must not fill the report.
 constexpr std::size_t kMaxReferenceCount = 8;
 
+bool is_unanimous(const StatusRecord& status) {
+  return std::ranges::all_of(
+      status.verdicts, [](ServerVerdict verdict) { return verdict == ServerVerdict::kAccepted; });
+}
+
 }  // namespace
 
 void ServerTracker::add_block(const HistoryBlock& block, const Period& period) {
@@ -22,11 +27,15 @@ void ServerTracker::add_block(const HistoryBlock& block, const Period& period) {
         {dater_.estimate_time(status->counter), dater_.estimate_time(end_counter)});
   }
   server_indexes_.resize(block.servers.size());
+  const bool may_have_rejection =
+      !open_rejections_.empty() || !std::ranges::all_of(block.statuses, is_unanimous);
   for (std::size_t index = 0; index < block.servers.size(); ++index) {
     server_indexes_[index] = add_server(block.servers[index], period, server_indexes_[index]);
-    add_rejections(block, index, server_indexes_[index]);
+    if (may_have_rejection) {
+      add_rejections(block, index, server_indexes_[index]);
+    }
   }
-  report_.host.site = block.site;
+  update_text(report_.host.site, block.site);
   add_delay_faults(block, period);
 }
 
@@ -54,8 +63,9 @@ std::size_t ServerTracker::add_server(const ServerRecord& record, const Period& 
                                       std::size_t likely_index) {
   std::vector<ServerSummary>& servers = report_.host.servers;
   const auto is_same = [&record](const ServerSummary& summary) {
-    return summary.name == record.name && summary.address == record.address &&
-           summary.group == record.group && summary.declarations == record.declarations;
+    return is_same_text(summary.name, record.name) &&
+           is_same_text(summary.address, record.address) &&
+           is_same_text(summary.group, record.group) && summary.declarations == record.declarations;
   };
   auto server = likely_index < servers.size() && is_same(servers[likely_index])
                     ? servers.begin() + static_cast<std::ptrdiff_t>(likely_index)

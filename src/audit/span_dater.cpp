@@ -42,11 +42,12 @@ BlockTransition SpanDater::start_block(const HistoryBlock& block, const Segment&
 }
 
 BlockTransition SpanDater::find_transition(const HistoryBlock& block) const {
-  if (!run_key_ || block.counter_identity.boot_id != run_key_->boot_id) {
-    return run_key_ ? BlockTransition::kReboot : BlockTransition::kFirstBlock;
+  if (!run_key_) {
+    return BlockTransition::kFirstBlock;
   }
-  if (block.get_run_key() != run_key_) {
-    return BlockTransition::kCounterRestart;
+  if (!block.has_run_key(*run_key_)) {
+    return block.counter_identity.boot_id != run_key_->boot_id ? BlockTransition::kReboot
+                                                               : BlockTransition::kCounterRestart;
   }
   if (block.end_counter <= covered_counter_) {
     return BlockTransition::kRepetition;

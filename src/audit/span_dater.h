@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cmath>
 #include <cstdint>
 #include <limits>
 #include <optional>
@@ -21,12 +22,24 @@ inline constexpr Period kAllTime{UnixTime{Duration{-kMaxTimeNs}}, UnixTime{Durat
 }
 
 /// Saturates at kMaxTimeNs on each side.
-[[nodiscard]] inline UnixTime add_to_time(std::int64_t time_ns, double offset_ns) {
+[[nodiscard, gnu::cold]] inline UnixTime add_to_extreme_time(std::int64_t time_ns,
+                                                             double offset_ns) {
   constexpr auto kMaxOffsetNs = static_cast<double>(kMaxTimeNs);
   const std::int64_t sum_ns =
       std::clamp(time_ns, -kMaxTimeNs, kMaxTimeNs) +
       static_cast<std::int64_t>(std::clamp(offset_ns, -kMaxOffsetNs, kMaxOffsetNs));
   return UnixTime{Duration{std::clamp(sum_ns, -kMaxTimeNs, kMaxTimeNs)}};
+}
+
+/// As add_to_extreme_time(), but faster wherever nothing can saturate.
+[[nodiscard, gnu::always_inline]] inline UnixTime add_to_time(std::int64_t time_ns,
+                                                              double offset_ns) {
+  constexpr std::int64_t kMaxRegularOffsetNs = std::int64_t{1} << 56;
+  if (static_cast<std::uint64_t>(time_ns) < kMaxTimeNs - kMaxRegularOffsetNs &&
+      std::abs(offset_ns) < kMaxRegularOffsetNs) [[likely]] {
+    return UnixTime{Duration{time_ns + static_cast<std::int64_t>(offset_ns)}};
+  }
+  return add_to_extreme_time(time_ns, offset_ns);
 }
 
 /// How a block follows its predecessor.
@@ -64,9 +77,14 @@ class SpanDater {
       }
     };
     std::optional<UnixTime> begin_time;
-    for (ServedSpan span : block.spans) {
+    std::optional<ServedSpan> uncovered_part;
+    for (const ServedSpan& recorded_span : block.spans) {
       // A restarted daemon records the page's ring again.
-      span.begin_counter = std::max(span.begin_counter, covered_counter_);
+      const bool is_repeated = recorded_span.begin_counter < covered_counter_;
+      if (is_repeated) [[unlikely]] {
+        uncovered_part.emplace(recorded_span).begin_counter = covered_counter_;
+      }
+      const ServedSpan& span = is_repeated ? *uncovered_part : recorded_span;
       if (span.begin_counter < span.end_counter) {
         visit_alarms_before(span.begin_counter);
         adopt_reference(span.segment);
@@ -83,14 +101,14 @@ class SpanDater {
   }
 
   /// Maps a counter value near the last span to UTC, also where the host was unsynchronized.
-  [[nodiscard]] UnixTime estimate_time(CounterTicks counter) const {
+  [[nodiscard, gnu::always_inline]] UnixTime estimate_time(CounterTicks counter) const {
     const auto ticks = static_cast<double>(static_cast<std::int64_t>(counter - reference_counter_));
     return add_to_time(reference_time_ns_, ticks * reference_ns_per_tick_);
   }
 
  private:
   [[nodiscard]] BlockTransition find_transition(const HistoryBlock& block) const;
-  void adopt_reference(const Segment& segment) {
+  [[gnu::always_inline]] void adopt_reference(const Segment& segment) {
     if (segment.span_ticks != 0) {
       has_estimated_reference_ = true;
       reference_counter_ = segment.start_counter;

@@ -18,8 +18,8 @@ constexpr Duration kNoBound = Duration::max();
 
 [[gnu::always_inline]] inline Duration evaluate_bound(const Segment& segment,
                                                       CounterTicks counter) {
-  const Reading reading = evaluate_recorded_segment(segment, counter);
-  return reading.has_time() ? Duration{reading.get_bound_ns()} : kNoBound;
+  Stamp stamp;
+  return evaluate_recorded_stamp(segment, counter, stamp) ? get_bound(stamp) : kNoBound;
 }
 
 /// Returns the largest distance from the served time to a limit that rests on no declaration.
@@ -32,9 +32,12 @@ Duration find_max_undeclared_bound(const ServedSpan& span, CounterTicks begin_co
                std::min(span.segment.start_counter + span.segment.slew_ticks, end_counter - 1));
   std::int64_t bound_ns = 0;
   for (const CounterTicks counter : {begin_counter, slew_end, end_counter - 1}) {
-    const Reading reading = evaluate_recorded_segment(span.segment, counter);
-    bound_ns = std::max({bound_ns, reading.time_ns - reading.earliest_ns + margins.lower_ns,
-                         reading.latest_ns - reading.time_ns + margins.upper_ns});
+    Stamp stamp;
+    if (!evaluate_recorded_stamp(span.segment, counter, stamp)) {
+      stamp = {};
+    }
+    bound_ns = std::max({bound_ns, stamp.time_ns - stamp.earliest_ns + margins.lower_ns,
+                         stamp.latest_ns - stamp.time_ns + margins.upper_ns});
   }
   return Duration{bound_ns};
 }
@@ -53,8 +56,11 @@ CounterTicks find_partition_point(CounterTicks begin, CounterTicks end, const au
     return end;
   }
   while (end - begin > 1) {
-    const CounterTicks middle = std::midpoint(begin, end);
-    (predicate(middle) ? begin : end) = middle;
+    // A branch on the result would be mispredicted every second time.
+    const CounterTicks middle = begin + (end - begin) / 2;
+    const CounterTicks mask = -CounterTicks{predicate(middle)};
+    begin += (middle - begin) & mask;
+    end = middle + ((end - middle) & mask);
   }
   return end;
 }
@@ -73,9 +79,28 @@ CounterTicks find_centered_counter(const Segment& segment, CounterTicks begin, C
   });
 }
 
+/// Returns a value in [begin, end] at which the bound ceases to have `grade`, that of `begin`.
+[[gnu::flatten, gnu::noinline]] CounterTicks find_end_of_grade(const Segment& segment,
+                                                               CounterTicks begin, CounterTicks end,
+                                                               Grade grade, Duration tolerance) {
+  // The bounds with `grade` are those up to `range_ns` above `min_ns`.
+  std::uint64_t min_ns = 0;
+  std::uint64_t range_ns = std::min(tolerance.count(), kMaxBoundNs);
+  if (grade == Grade::kAboveTolerance) {
+    min_ns = std::max<std::int64_t>(tolerance.count() + 1, 0);
+    range_ns = kMaxBoundNs - min_ns;
+  } else if (grade == Grade::kUnsynchronized) {
+    min_ns = kNoBound.count();
+    range_ns = 0;
+  }
+  return find_partition_point(begin, end, [&](CounterTicks counter) {
+    return evaluate_bound(segment, counter).count() - min_ns <= range_ns;
+  });
+}
+
 }  // namespace
 
-void SpanGrader::add_span(const ServedSpan& span) {
+[[gnu::flatten]] void SpanGrader::add_span(const ServedSpan& span) {
   const Segment& segment = span.segment;
   const CounterTicks slew_end = segment.start_counter + segment.slew_ticks;
   // Most spans have one grade throughout, and need no division.
@@ -109,8 +134,9 @@ void SpanGrader::add_span(const ServedSpan& span) {
 
 /// Divides a span where its grade changes. The bound must be monotonic in the span, so that each
 /// counter value in a part has the grade of the part's ends.
-void SpanGrader::add_convex_span(const ServedSpan& span, CounterTicks begin_counter,
-                                 CounterTicks end_counter) {
+[[gnu::flatten, gnu::noinline]] void SpanGrader::add_convex_span(const ServedSpan& span,
+                                                                 CounterTicks begin_counter,
+                                                                 CounterTicks end_counter) {
   const Segment& segment = span.segment;
   if (begin_counter >= end_counter) {
     return;
@@ -134,9 +160,7 @@ void SpanGrader::add_convex_span(const ServedSpan& span, CounterTicks begin_coun
     CounterTicks part_end = end_counter;
     Duration last_bound = final_bound;
     if (grade_bound(segment, final_bound) != entry.grade) {
-      part_end = find_partition_point(begin_counter, end_counter, [&](CounterTicks counter) {
-        return grade_bound(segment, evaluate_bound(segment, counter)) == entry.grade;
-      });
+      part_end = find_end_of_grade(segment, begin_counter, end_counter, entry.grade, tolerance_);
       last_bound = evaluate_bound(segment, part_end - 1);
       entry.period.end =
           std::max(period.begin, std::min(dater_.estimate_time(part_end), period.end));

@@ -31,7 +31,10 @@ class SpillVector {
     tail_.insert(tail_.end(), elements.begin(), elements.end());
   }
 
-  void push_back(const Element& element) { append_elements({&element, 1}); }
+  void push_back(const Element& element) {
+    tail_.size() < kMaxTailSize / sizeof(Element) ? tail_.push_back(element)
+                                                  : append_elements({&element, 1});
+  }
   [[nodiscard]] Element& back() { return tail_.back(); }
   [[nodiscard]] std::size_t size() const { return spilled_count_ + tail_.size(); }
   [[nodiscard]] bool empty() const { return tail_.empty(); }

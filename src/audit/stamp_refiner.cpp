@@ -47,7 +47,7 @@ ValueRange find_served_times(const HistoryBlock& block) {
 void StampRefiner::add_block(const HistoryBlock& block) {
   for (const ServedSpan& span : block.spans) {
     if (const ValueRange times = find_span_times(span); times.overlaps_range(range_)) {
-      if (run_keys_.empty() || run_keys_.back() != block.get_run_key()) {
+      if (run_keys_.empty() || !block.has_run_key(run_keys_.back())) {
         run_keys_.push_back(block.get_run_key());
       }
       spans_.push_back({times.min_value, span, run_keys_.size() - 1});
@@ -83,7 +83,7 @@ std::optional<Stamp> StampRefiner::refine_stamp(const Stamp& stamp, Cursor& curs
     return std::nullopt;
   }
   if (!limits.contains(counter)) {
-    limits = history_->find_limits(run_keys_[dated.run_index], counter);
+    limits = history_->find_limits(run_keys_[dated.run_index], counter, limits.hint);
   }
   const RecordedTime refined = history_->refine_time(limits, served, counter);
   // An unchanged end stays as the stamp has it.

@@ -39,10 +39,9 @@ void SystemClockGrader::add_sample(const ServedSpan& span, CounterTicks counter,
   Duration max_error{};
   Grade undeclared_grade = Grade::kContradicted;
   Duration max_undeclared_error{};
-  if (const Reading reading = evaluate_recorded_segment(span.segment, counter);
-      reading.has_time()) {
-    const Duration offset{std::clamp(reading.time_ns, -kMaxTimeNs, kMaxTimeNs) - system_time_ns};
-    max_error = std::chrono::abs(offset) + Duration{reading.get_bound_ns()};
+  if (Stamp stamp; evaluate_recorded_stamp(span.segment, counter, stamp)) {
+    const Duration offset{std::clamp(stamp.time_ns, -kMaxTimeNs, kMaxTimeNs) - system_time_ns};
+    max_error = std::chrono::abs(offset) + get_bound(stamp);
     grade = max_error <= tolerance_ ? Grade::kProved : Grade::kAboveTolerance;
     if (const auto& margins = span.undeclared_margins) {
       max_undeclared_error = max_error + Duration{std::max(margins->lower_ns, margins->upper_ns)};

@@ -7,7 +7,10 @@ namespace curlew {
 void TenureTracker::start_block(const HistoryBlock& block) {
   if (!block.declarations ||
       (block.declarations->tolerated_liar_count == tenures_.back().servers.liar_count &&
-       std::ranges::equal(block.servers, addresses_, {}, &ServerRecord::address))) {
+       std::ranges::equal(
+           block.servers, addresses_,
+           [](std::string_view left, std::string_view right) { return is_same_text(left, right); },
+           &ServerRecord::address))) {
     return;
   }
   addresses_.resize(block.servers.size());

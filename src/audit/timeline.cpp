@@ -73,7 +73,7 @@ std::string_view get_name(Grade grade) {
   return kNames[static_cast<std::size_t>(grade)];
 }
 
-void Timeline::add_entry(GradedPeriod entry) {
+[[gnu::noinline]] void Timeline::add_entry(GradedPeriod entry) {
   if (entries_.empty() || entry.period.begin < entries_.back().period.end) {
     runs_.push_back({entry.period.begin, entries_.size(), entries_.size()});
   }

@@ -47,6 +47,7 @@ std::optional<Period> TraceabilityTracker::add_block(const HistoryBlock& block,
                                                      const HoldoverTracker& holdovers) {
   if (transition >= BlockTransition::kReboot) {
     is_local_by_name_.clear();
+    traceable_names_.clear();
     untraceable_end_.reset();
   }
   // The flag outlasts a crash that loses the references, and the host keeps it in a holdover.
@@ -69,6 +70,14 @@ std::optional<Period> TraceabilityTracker::add_block(const HistoryBlock& block,
 }
 
 bool TraceabilityTracker::update_references(const HistoryBlock& block, BlockTransition transition) {
+  const auto stays_traceable = [](const ServerRecord& server, const std::string& name) {
+    return is_same_text(server.name, name) &&
+           !is_local_reference(server.stratum, server.reference_id);
+  };
+  if (std::ranges::equal(block.servers, traceable_names_, stays_traceable)) [[likely]] {
+    return false;
+  }
+  traceable_names_.clear();
   std::set<std::pair<std::string_view, std::string_view>> local_votes;
   for (std::size_t index = 0; index < block.servers.size(); ++index) {
     const ServerRecord& server = block.servers[index];
@@ -83,6 +92,12 @@ bool TraceabilityTracker::update_references(const HistoryBlock& block, BlockTran
     }
     if (entry != is_local_by_name_.end() && entry->second) {
       local_votes.emplace(server.group, server.group.empty() ? server.name : std::string_view());
+    }
+  }
+  for (const ServerRecord& server : block.servers) {
+    if (const auto entry = is_local_by_name_.find(server.name);
+        entry != is_local_by_name_.end() && !entry->second) {
+      traceable_names_.push_back(server.name);
     }
   }
   // As many such servers as may lie are outvoted like any other liars.

@@ -3,6 +3,7 @@
 #include <optional>
 #include <string>
 #include <unordered_map>
+#include <vector>
 
 #include "audit/holdover_tracker.h"
 #include "audit/span_dater.h"
@@ -30,6 +31,8 @@ class TraceabilityTracker {
   /// By name, whether the host may still depend on a reply that named a local clock. A server that
   /// has not replied in this boot has no element.
   std::unordered_map<std::string, bool> is_local_by_name_;
+  /// The servers of the last block for which `is_local_by_name_` has the value false.
+  std::vector<std::string> traceable_names_;
   /// The end of the last untraceable period in this boot.
   std::optional<UnixTime> untraceable_end_;
   /// Covers the answers of the current block that have kUntraceableFlag.

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "common/sorted_search.h"
+
 namespace curlew {
 namespace {
 
@@ -36,6 +38,19 @@ double get_elapsed_ns(const ClockSample& before, const ClockSample& after) {
 
 double sum_bracket_ticks(const ClockSample& before, const ClockSample& after) {
   return static_cast<double>(before.counter.get_width() + after.counter.get_width());
+}
+
+/// Returns the index of the first of `samples`, from 1 on, that is not before `time_ns`. It
+/// searches exponentially from the end, because live conversions are of recent times.
+std::size_t find_recent_sample(const auto& samples, std::int64_t time_ns) {
+  std::size_t distance = 1;
+  const std::size_t last_index = samples.size() - 1;
+  while (distance < last_index && samples[last_index - distance].system_time_ns >= time_ns) {
+    distance = std::min(8 * distance, last_index);
+  }
+  return std::ranges::lower_bound(samples.end() - static_cast<std::ptrdiff_t>(distance),
+                                  samples.end(), time_ns, {}, &ClockSample::system_time_ns) -
+         samples.begin();
 }
 
 }  // namespace
@@ -121,7 +136,8 @@ bool SystemClockMap::may_contain(std::int64_t time_ns) const {
 }
 
 std::optional<SampleInterval> SystemClockMap::find_interval(std::int64_t time_ns,
-                                                            std::uint32_t resolution_ns) const {
+                                                            std::uint32_t resolution_ns,
+                                                            std::size_t hint) const {
   const Run* run = nullptr;
   // The times around `time_ns` that no other run may have shown.
   std::int64_t min_time_ns = INT64_MIN;
@@ -139,16 +155,12 @@ std::optional<SampleInterval> SystemClockMap::find_interval(std::int64_t time_ns
       time_ns > run->samples.back().system_time_ns) {
     return std::nullopt;
   }
-  // An exponential search from the end, because live conversions are of recent times.
-  std::size_t distance = 1;
-  const std::size_t last_index = run->samples.size() - 1;
-  while (distance < last_index && run->samples[last_index - distance].system_time_ns >= time_ns) {
-    distance = std::min(8 * distance, last_index);
-  }
-  const auto after =
-      std::ranges::lower_bound(run->samples.end() - static_cast<std::ptrdiff_t>(distance),
-                               run->samples.end(), time_ns, {}, &ClockSample::system_time_ns);
-  SampleInterval interval = make_interval(*run, after - run->samples.begin());
+  const std::size_t after_index =
+      hint != 0
+          ? find_upper_bound_index(run->samples, time_ns - 1, &ClockSample::system_time_ns, hint)
+          : find_recent_sample(run->samples, time_ns);
+  SampleInterval interval = make_interval(*run, std::max<std::size_t>(after_index, 1));
+  interval.end_index = after_index;
   interval.min_time_ns = std::max(min_time_ns, std::min(time_ns, interval.start_time_ns + 1));
   interval.max_time_ns = std::min(max_time_ns, interval.end_time_ns);
   interval.resolution_ticks =
@@ -201,10 +213,11 @@ double SystemClockMap::measure_rate_variation(const Run& run, std::size_t after_
   std::optional<double> max_difference;
   double measurement_error = kMaxFrequencyCorrection * nominal_ticks_per_ns_;
   const std::size_t end_index = std::min(after_index + kNeighborCount + 1, run.samples.size());
-  for (std::size_t index = after_index - std::min(after_index - 1, kNeighborCount);
-       index < end_index; ++index) {
-    const ClockSample& before = run.samples[index - 1];
-    const ClockSample& after = run.samples[index];
+  const std::size_t begin_index = after_index - std::min(after_index - 1, kNeighborCount);
+  auto sample = run.samples.begin() + static_cast<std::ptrdiff_t>(begin_index - 1);
+  for (std::size_t index = begin_index; index < end_index; ++index) {
+    const ClockSample& before = *sample;
+    const ClockSample& after = *++sample;
     // The brackets dominate the rate of a short interval.
     if (index != after_index && after.system_time_ns - before.system_time_ns >= kSparseSpacingNs) {
       const double elapsed_ns = get_elapsed_ns(before, after);

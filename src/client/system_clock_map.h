@@ -41,6 +41,8 @@ struct SampleInterval {
   double max_rate_deficit = 0;
   std::optional<double> declared_rate_variation;
   double max_ticks_per_ns = 0;
+  /// Of the later sample, from which the next search can start.
+  std::size_t end_index = 0;
   /// The samples' brackets hide a step of up to their width.
   double bracket_ticks = 0;
   std::uint64_t resolution_ticks = 0;
@@ -90,9 +92,11 @@ class SystemClockMap {
 
   /// Returns the interval of an event with a system time in [time_ns, time_ns + resolution_ns).
   /// Returns std::nullopt if no samples surround it, or if the system clock may have shown that
-  /// time more than once. The result also serves the other times that it contains.
+  /// time more than once. The result also serves the other times that it contains. `hint`
+  /// is 0, or the `end_index` of an interval that may be shortly before the result.
   [[nodiscard]] std::optional<SampleInterval> find_interval(std::int64_t time_ns,
-                                                            std::uint32_t resolution_ns) const;
+                                                            std::uint32_t resolution_ns,
+                                                            std::size_t hint = 0) const;
 
  private:
   /// Is larger than any declared limit.

@@ -63,10 +63,21 @@ std::string format_time(UnixTime time) {
   const std::chrono::year_month_day date{day};
   const std::chrono::hh_mm_ss time_of_day{second - day};
   const Duration fraction = (time.time_since_epoch() % kOneSecond + kOneSecond) % kOneSecond;
-  return fmt::format("{:04}-{:02}-{:02}T{:02}:{:02}:{:02}.{:09}Z", static_cast<int>(date.year()),
-                     static_cast<unsigned>(date.month()), static_cast<unsigned>(date.day()),
-                     time_of_day.hours().count(), time_of_day.minutes().count(),
-                     time_of_day.seconds().count(), fraction.count());
+  // A report can have millions of times, and fmt takes four times as long to pad the fields.
+  std::string text = "0000-00-00T00:00:00.000000000Z";
+  const auto write_field = [&text](std::size_t last_index, auto field) {
+    for (auto value = static_cast<std::uint32_t>(field); value != 0; value /= 10) {
+      text[last_index--] = static_cast<char>('0' + value % 10);
+    }
+  };
+  write_field(3, static_cast<int>(date.year()));
+  write_field(6, static_cast<unsigned>(date.month()));
+  write_field(9, static_cast<unsigned>(date.day()));
+  write_field(12, time_of_day.hours().count());
+  write_field(15, time_of_day.minutes().count());
+  write_field(18, time_of_day.seconds().count());
+  write_field(28, fraction.count());
+  return text;
 }
 
 }  // namespace curlew

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "client/segment_builder.h"
+#include "common/sorted_search.h"
 #include "host/page_publisher.h"
 
 namespace curlew {
@@ -23,6 +24,10 @@ static_assert(2 * kFractionBits == 92);
 ProvedInterval evaluate_proof(const Segment& segment, const WideExtension& extension,
                               CounterTicks counter) {
   const CounterTicks ticks = counter - segment.start_counter;
+  if (ticks == 0) {
+    return {static_cast<std::int64_t>(segment.earliest_ns - extension.margin_ns),
+            static_cast<std::int64_t>(segment.latest_ns + extension.margin_ns)};
+  }
   const std::uint64_t spread =
       scale_ticks(ticks, get_wide_curvature(segment)) + extension.slope_margin;
   const auto evaluate_end = [ticks](std::int64_t origin_ns, std::uint64_t slope,
@@ -54,7 +59,7 @@ bool is_in_time_range(const ProvedInterval& interval) {
 }
 
 /// Returns the start of the first possible leap second that has not ended at `earliest_ns`.
-std::int64_t find_leap_second_start(std::int64_t earliest_ns) {
+[[gnu::noinline]] std::int64_t find_leap_second_start(std::int64_t earliest_ns) {
   constexpr Duration kLeapDuration = std::chrono::seconds{1};
   const std::chrono::year_month_day date{
       std::chrono::floor<std::chrono::days>(UnixTime{Duration{earliest_ns} - kLeapDuration})};
@@ -128,15 +133,16 @@ RecordedTime RefinedLimits::refine_time(const RecordedTime& served, CounterTicks
 }
 
 void BoundRefiner::ProofHull::add_vertex(Vertex vertex, CounterTicks max_ticks) {
-  if (vertex.curvature != 0 &&
-      (vertices_.empty() || vertex.counter - vertices_.back().counter > max_ticks)) {
+  const Vertex* const begin = vertices_.data();
+  const Vertex* end = begin + vertices_.size();
+  if (end == begin || vertex.counter - end[-1].counter > max_ticks) {
     vertex.curvature = 0;
   }
   // The last vertex is redundant if the chord that skips it passes below it.
-  while (vertex.curvature != 0 && vertices_.size() >= 2 && vertices_.back().curvature != 0) {
-    const Vertex& middle = vertices_.back();
-    const Vertex& first = vertices_[vertices_.size() - 2];
-    const double curvature = std::max(vertex.curvature, middle.curvature);
+  for (; vertex.curvature != 0 && end - begin >= 2 && end[-1].curvature != 0; --end) {
+    const Vertex& middle = end[-1];
+    const Vertex& first = end[-2];
+    const double curvature = select_max(vertex.curvature, middle.curvature);
     const double total_ticks = to_double(vertex.counter - first.counter);
     const double first_ticks = to_double(middle.counter - first.counter);
     const double rise_ns = static_cast<double>(vertex.limit_ns - first.limit_ns) +
@@ -147,8 +153,8 @@ void BoundRefiner::ProofHull::add_vertex(Vertex vertex, CounterTicks max_ticks) 
       break;
     }
     vertex.curvature = curvature;
-    vertices_.pop_back();
   }
+  vertices_.erase(vertices_.begin() + (end - begin), vertices_.end());
   vertices_.emplace_back() = vertex;
 }
 
@@ -167,8 +173,10 @@ void BoundRefiner::ProofHull::discard_chords(CounterTicks end_counter) {
 }
 
 std::optional<ProofChord> BoundRefiner::ProofHull::find_chord(CounterTicks counter,
-                                                              RefinedLimits& limits) const {
-  const auto next = std::ranges::upper_bound(vertices_, counter, {}, &Vertex::counter);
+                                                              RefinedLimits& limits,
+                                                              std::size_t& index) const {
+  index = find_upper_bound_index(vertices_, counter, &Vertex::counter, index);
+  const auto next = vertices_.begin() + static_cast<std::ptrdiff_t>(index);
   if (next != vertices_.end()) {
     limits.end_counter = std::min(limits.end_counter, next->counter);
   }
@@ -296,17 +304,18 @@ void BoundRefiner::add_span(const ServedSpan& span, bool are_withdrawals_recorde
                                  static_cast<double>(get_wide_curvature(segment)) * kCurvatureUnit);
 }
 
-void BoundRefiner::end_chain(CounterTicks counter, CounterTicks lookback_ticks) {
+[[gnu::noinline]] void BoundRefiner::end_chain(CounterTicks counter, CounterTicks lookback_ticks) {
   const CounterTicks begin_counter = counter - std::min(counter, lookback_ticks);
   lower_hull_.remove_vertices_since(begin_counter);
   upper_hull_.remove_vertices_since(begin_counter);
   chain_end_.reset();
 }
 
-RefinedLimits BoundRefiner::find_limits(CounterTicks counter) const {
-  RefinedLimits limits{.end_counter = std::numeric_limits<CounterTicks>::max()};
-  limits.lower = lower_hull_.find_chord(counter, limits);
-  limits.upper = upper_hull_.find_chord(counter, limits);
+[[gnu::flatten]] RefinedLimits BoundRefiner::find_limits(CounterTicks counter,
+                                                         ProofSearchHint hint) const {
+  RefinedLimits limits{.end_counter = std::numeric_limits<CounterTicks>::max(), .hint = hint};
+  limits.lower = lower_hull_.find_chord(counter, limits, limits.hint.lower_index);
+  limits.upper = upper_hull_.find_chord(counter, limits, limits.hint.upper_index);
   return limits;
 }
 

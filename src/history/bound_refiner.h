@@ -41,12 +41,20 @@ struct ProofChord {
   }
 };
 
+/// Indexes into the vertices of a BoundRefiner. They affect only the speed of a search.
+struct ProofSearchHint {
+  std::size_t lower_index = 0;
+  std::size_t upper_index = 0;
+};
+
 /// The limits that neighboring proofs put on the counter values in [begin_counter, end_counter).
 struct RefinedLimits {
   CounterTicks begin_counter = 0;
   CounterTicks end_counter = 0;
   std::optional<ProofChord> lower;
   std::optional<ProofChord> upper;
+  /// Where the search ended, from which that for a slightly later counter value can start.
+  ProofSearchHint hint;
 
   [[nodiscard]] bool contains(CounterTicks counter) const {
     return begin_counter <= counter && counter < end_counter;
@@ -80,7 +88,7 @@ class BoundRefiner {
   [[nodiscard]] CounterTicks get_end_counter() const { return end_counter_; }
 
   /// The result contains `counter`, unless that is the largest value.
-  [[nodiscard]] RefinedLimits find_limits(CounterTicks counter) const;
+  [[nodiscard]] RefinedLimits find_limits(CounterTicks counter, ProofSearchHint hint = {}) const;
 
   /// Frees the memory of the limits before `counter`, which is at most get_final_counter().
   void discard_limits(CounterTicks counter);
@@ -100,9 +108,10 @@ class BoundRefiner {
     void add_vertex(Vertex vertex, CounterTicks max_ticks);
     void remove_vertices_since(CounterTicks counter);
     void discard_chords(CounterTicks end_counter);
-    /// Narrows the range of `limits` to the counter values that have the same result.
-    [[nodiscard]] std::optional<ProofChord> find_chord(CounterTicks counter,
-                                                       RefinedLimits& limits) const;
+    /// Narrows the range of `limits` to the counter values that have the same result. `index` is
+    /// a hint, and becomes that of the first vertex after `counter`.
+    [[nodiscard]] std::optional<ProofChord> find_chord(CounterTicks counter, RefinedLimits& limits,
+                                                       std::size_t& index) const;
 
    private:
     std::vector<Vertex> vertices_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cstring>
 
 #include "common/checksum.h"
 #include "common/field_codec.h"
@@ -11,7 +12,6 @@ namespace curlew {
 namespace {
 
 constexpr std::array<std::uint8_t, 8> kMagic = {'C', 'U', 'R', 'L', 'E', 'W', 'H', 'B'};
-constexpr std::uint32_t kVersion = 7;
 
 template <typename Element>
 void write_list(ByteWriter& writer, const std::vector<Element>& list, const auto& write_element) {
@@ -37,11 +37,25 @@ Enumeration read_enumeration(ByteReader& reader, std::size_t value_count) {
   return static_cast<Enumeration>(value);
 }
 
-/// `text` usually has the same value from the previous block.
-void read_text(ByteReader& reader, std::string& text) {
-  if (const std::string_view stored = view_as_text(reader.read_sized_bytes()); text != stored) {
-    text = stored;
+/// As read_list(), for elements of `element_size` bytes. `read_element` gets a reader of exactly
+/// that size, so that the compiler removes its bounds checks.
+template <typename Element>
+void read_fixed_size_list(ByteReader& reader, std::size_t element_size, std::vector<Element>& list,
+                          const auto& read_element) {
+  ByteView bytes = reader.read_bytes(reader.read_number<std::uint32_t>() * element_size);
+  list.resize(bytes.size() / element_size);
+  bool is_valid = true;
+  for (Element& element : list) {
+    ByteReader element_reader(bytes.first(element_size));
+    read_element(element_reader, element);
+    is_valid &= !element_reader.has_failed();
+    bytes = bytes.subspan(element_size);
   }
+  reader.require_valid(is_valid);
+}
+
+void read_text(ByteReader& reader, std::string& text) {
+  update_text(text, view_as_text(reader.read_sized_bytes()));
 }
 
 /// Reads a number of nanoseconds, whose sums and differences cannot overflow.
@@ -98,30 +112,37 @@ void read_version_2_fields(ByteReader& reader, HistoryBlock& block) {
       server.declarations.max_error = read_limited_duration(reader);
     }
   }
-  read_list(reader, block.clock_samples, [&](ClockSample& sample) {
-    sample = {{reader.read_number<CounterTicks>(), reader.read_number<CounterTicks>()},
-              read_limited_duration(reader).count(),
-              read_limited_duration(reader).count()};
-    reader.require_valid(sample.counter.earliest <= sample.counter.latest);
-  });
+  read_fixed_size_list(
+      reader, 4 * sizeof(std::int64_t), block.clock_samples,
+      [](ByteReader& fields, ClockSample& sample) {
+        sample = {{fields.read_number<CounterTicks>(), fields.read_number<CounterTicks>()},
+                  read_limited_duration(fields).count(),
+                  read_limited_duration(fields).count()};
+        fields.require_valid(sample.counter.earliest <= sample.counter.latest);
+      });
 }
 
-void visit_version_3_fields(MaybeConst<HistoryBlock> auto& block, auto visitor) {
-  visitor(block.max_slew_ppm);
-  for (auto& server : block.servers) {
-    visitor(server.group, server.route_change_time);
+void write_version_3_fields(ByteWriter& writer, const HistoryBlock& block) {
+  FieldEncoder{writer}(block.max_slew_ppm);
+  for (const ServerRecord& server : block.servers) {
+    FieldEncoder{writer}(server.group, server.route_change_time);
   }
 }
 
 /// `block` may hold the fields of an earlier block.
 void read_version_3_fields(ByteReader& reader, std::uint32_t version, HistoryBlock& block) {
   block.max_slew_ppm.reset();
-  for (ServerRecord& server : block.servers) {
-    server.group.clear();
-    server.route_change_time.reset();
-  }
   if (version >= 3) {
-    visit_version_3_fields(block, FieldDecoder{reader});
+    FieldDecoder{reader}(block.max_slew_ppm);
+  }
+  for (ServerRecord& server : block.servers) {
+    server.route_change_time.reset();
+    if (version >= 3) {
+      read_text(reader, server.group);
+      FieldDecoder{reader}(server.route_change_time);
+    } else {
+      server.group.clear();
+    }
   }
 }
 
@@ -208,7 +229,7 @@ void read_version_7_fields(ByteReader& reader, std::uint32_t version, HistoryBlo
   }
 }
 
-Bytes encode_payload(const HistoryBlock& block) {
+Bytes encode_payload(const HistoryBlock& block, std::uint32_t version) {
   Bytes payload;
   ByteWriter writer(payload);
   const auto write_byte = [&](auto value) {
@@ -236,13 +257,27 @@ Bytes encode_payload(const HistoryBlock& block) {
     write_byte(record.alarm.is_active);
     writer.write_string(record.alarm.message);
   });
-  write_version_2_fields(writer, block);
-  visit_version_3_fields(block, FieldEncoder{writer});
-  write_version_4_fields(writer, block);
-  visit_version_5_fields(block, FieldEncoder<Version5Format>{writer});
-  visit_version_6_fields(block, FieldEncoder<Version5Format>{writer});
-  visit_version_7_fields(block, FieldEncoder<PathFaultFormat>{writer});
-  FieldEncoder{writer}(block.is_continued);
+  if (version >= 2) {
+    write_version_2_fields(writer, block);
+  }
+  if (version >= 3) {
+    write_version_3_fields(writer, block);
+  }
+  if (version >= 4) {
+    write_version_4_fields(writer, block);
+  }
+  if (version >= 5) {
+    visit_version_5_fields(block, FieldEncoder<Version5Format>{writer});
+  }
+  if (version >= 6) {
+    visit_version_6_fields(block, FieldEncoder<Version5Format>{writer});
+  }
+  if (version >= 7) {
+    visit_version_7_fields(block, FieldEncoder<PathFaultFormat>{writer});
+  }
+  if (version >= 4) {
+    FieldEncoder{writer}(block.is_continued);
+  }
   return payload;
 }
 
@@ -250,22 +285,29 @@ void read_version_1_fields(ByteReader& reader, HistoryBlock& block) {
   block.run_id = reader.read_number<std::uint64_t>();
   block.end_counter = reader.read_number<CounterTicks>();
   block.system_time = UnixTime{Duration{reader.read_number<std::int64_t>()}};
-  FieldDecoder{reader}(block.counter_identity);
+  CounterIdentity& identity = block.counter_identity;
+  read_text(reader, identity.machine_id);
+  read_text(reader, identity.boot_id);
+  read_text(reader, identity.source_name);
+  identity.nominal_ticks_per_second = reader.read_number<std::uint64_t>();
+  reader.require_valid(identity.nominal_ticks_per_second != 0);
   read_list(reader, block.servers, [&](ServerRecord& server) { read_text(reader, server.name); });
-  read_list(reader, block.spans, [&](ServedSpan& span) {
-    span.begin_counter = reader.read_number<CounterTicks>();
-    span.end_counter = reader.read_number<CounterTicks>();
-    std::ranges::copy(reader.read_bytes(sizeof(Segment)),
-                      reinterpret_cast<std::uint8_t*>(&span.segment));
-    span.undeclared_margins.reset();
-    reader.require_valid(span.begin_counter < span.end_counter);
-  });
+  read_fixed_size_list(reader, 2 * sizeof(CounterTicks) + sizeof(Segment), block.spans,
+                       [](ByteReader& fields, ServedSpan& span) {
+                         span.begin_counter = fields.read_number<CounterTicks>();
+                         span.end_counter = fields.read_number<CounterTicks>();
+                         std::memcpy(&span.segment, fields.read_bytes(sizeof(Segment)).data(),
+                                     sizeof(Segment));
+                         span.undeclared_margins.reset();
+                         fields.require_valid(span.begin_counter < span.end_counter);
+                       });
   read_list(reader, block.statuses, [&](StatusRecord& status) {
     status.counter = reader.read_number<CounterTicks>();
     status.limit = read_enumeration<ServiceLimit>(reader, kServiceLimitCount);
-    read_list(reader, status.verdicts, [&](ServerVerdict& verdict) {
-      verdict = read_enumeration<ServerVerdict>(reader, kServerVerdictCount);
-    });
+    read_fixed_size_list(reader, 1, status.verdicts,
+                         [](ByteReader& fields, ServerVerdict& verdict) {
+                           verdict = read_enumeration<ServerVerdict>(fields, kServerVerdictCount);
+                         });
     reader.require_valid(status.verdicts.size() == block.servers.size());
   });
   read_list(reader, block.alarms, [&](AlarmRecord& record) {
@@ -300,8 +342,9 @@ bool is_incomplete_block(ByteView bytes) {
   if (reader.has_failed() || checksum != compute_crc32(checked_bytes)) {
     return make_input_error("truncated or corrupt block");
   }
-  if (version == 0 || version > kVersion) {
-    return make_input_error("unsupported format version {}; expected 1 to {}", version, kVersion);
+  if (version == 0 || version > kHistoryVersion) {
+    return make_input_error("unsupported format version {}; expected 1 to {}", version,
+                            kHistoryVersion);
   }
   if (version == 1) {
     block = {.spans = std::move(block.spans), .statuses = std::move(block.statuses)};
@@ -332,12 +375,12 @@ bool is_incomplete_block(ByteView bytes) {
   return {};
 }
 
-void append_history_block(const HistoryBlock& block, Bytes& output) {
+void append_history_block(const HistoryBlock& block, Bytes& output, std::uint32_t version) {
   const std::size_t block_offset = output.size();
-  const Bytes payload = encode_payload(block);
+  const Bytes payload = encode_payload(block, version);
   ByteWriter writer(output);
   writer.write_bytes(kMagic);
-  writer.write_number(kVersion);
+  writer.write_number(version);
   writer.write_sized_bytes(payload);
   writer.write_number(compute_crc32(ByteView(output).subspan(block_offset)));
 }

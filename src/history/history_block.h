@@ -9,11 +9,13 @@
 #include "client/clock_sample.h"
 #include "client/recorded_time.h"
 #include "common/byte_stream.h"
+#include "common/min_max.h"
 #include "common/result.h"
 #include "curlew/segment.h"
 #include "estimator/exchange.h"
 #include "estimator/server_error.h"
 #include "history/path_fault.h"
+#include "history/short_text.h"
 #include "host/counter_identity.h"
 #include "host/host_status.h"
 
@@ -49,6 +51,18 @@ struct ServedSpan {
 [[nodiscard, gnu::flatten, gnu::always_inline]] inline Reading evaluate_recorded_segment(
     const Segment& segment, CounterTicks counter) {
   return evaluate_segment<UnsharedMemory>(segment, counter);
+}
+
+/// Computes only the stamp of evaluate_recorded_segment(). Returns false if there is no answer.
+[[nodiscard, gnu::always_inline]] inline bool evaluate_recorded_stamp(const Segment& segment,
+                                                                      CounterTicks counter,
+                                                                      Stamp& stamp) {
+  return evaluate_stamp<UnsharedMemory>(segment, counter - segment.start_counter, stamp);
+}
+
+/// As Reading::get_bound_ns().
+[[nodiscard, gnu::always_inline]] inline Duration get_bound(const Stamp& stamp) {
+  return Duration{select_max(stamp.latest_ns - stamp.time_ns, stamp.time_ns - stamp.earliest_ns)};
 }
 
 /// Applies until the next record or the end of the block.
@@ -109,7 +123,8 @@ struct ServerRecord {
 
   /// Compares everything that starts a new block, except the address.
   [[nodiscard]] bool has_settings_of(const ServerRecord& other) const {
-    return name == other.name && group == other.group && declarations == other.declarations &&
+    return is_same_text(name, other.name) && is_same_text(group, other.group) &&
+           declarations == other.declarations &&
            is_declaration_disproved == other.is_declaration_disproved;
   }
   bool operator==(const ServerRecord&) const = default;
@@ -164,6 +179,11 @@ struct HistoryBlock {
     return {counter_identity.boot_id, counter_identity.source_name, run_id};
   }
 
+  /// Returns `get_run_key() == key`, without allocating.
+  [[nodiscard]] bool has_run_key(const CounterRunKey& key) const {
+    return run_id == key.run_id && is_same_text(counter_identity.boot_id, key.boot_id) &&
+           is_same_text(counter_identity.source_name, key.source_name);
+  }
   [[nodiscard]] bool is_in_run_of(const HistoryBlock& other) const {
     return run_id == other.run_id && counter_identity.boot_id == other.counter_identity.boot_id &&
            counter_identity.source_name == other.counter_identity.source_name;
@@ -182,7 +202,11 @@ struct HistoryBlock {
 
 using BlockHandler = std::function<void(const HistoryBlock& block)>;
 
-void append_history_block(const HistoryBlock& block, Bytes& output);
+inline constexpr std::uint32_t kHistoryVersion = 7;
+
+/// An earlier `version`, from 1 on, omits the later fields, so that earlier releases can read it.
+void append_history_block(const HistoryBlock& block, Bytes& output,
+                          std::uint32_t version = kHistoryVersion);
 
 /// Calls `handle_block` for each intact block in any `bytes`. Returns a description, with its
 /// offset, of each range of bytes that it skipped.

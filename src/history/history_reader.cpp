@@ -115,7 +115,7 @@ FileSequence& select_sequence(std::list<FileSequence>& sequences, const CounterR
     }
   }
   auto first = std::ranges::find_if(candidates, [&run_key](const FileSequence* sequence) {
-    return sequence->get_block().get_run_key() == run_key;
+    return sequence->get_block().has_run_key(run_key);
   });
   if (first == candidates.end()) {
     first = std::ranges::min_element(candidates, {}, &FileSequence::find_time);

@@ -14,24 +14,26 @@ namespace curlew {
 inline constexpr double kMaxOscillatorError = 100e-6;
 
 /// Returns the nanoseconds in one tick that the estimate of `segment` assumes.
-[[nodiscard]] inline double get_ns_per_tick(const Segment& segment) {
+[[nodiscard, gnu::always_inline]] inline double get_ns_per_tick(const Segment& segment) {
   return static_cast<double>(segment.target_slope) /
          static_cast<double>(std::uint64_t{1} << kFractionBits);
 }
 
-[[nodiscard]] inline double subtract_times(std::int64_t left_ns, std::int64_t right_ns) {
+[[nodiscard, gnu::always_inline]] inline double subtract_times(std::int64_t left_ns,
+                                                               std::int64_t right_ns) {
   std::int64_t difference_ns = 0;
   return __builtin_sub_overflow(left_ns, right_ns, &difference_ns)
              ? static_cast<double>(left_ns) - static_cast<double>(right_ns)
              : static_cast<double>(difference_ns);
 }
 
-[[nodiscard]] inline double get_width_ns(const Segment& segment) {
+[[nodiscard, gnu::always_inline]] inline double get_width_ns(const Segment& segment) {
   return subtract_times(segment.latest_ns, segment.earliest_ns);
 }
 
 /// Returns the time from the start of `previous` to that of `segment`, by their common counter.
-[[nodiscard]] inline double get_elapsed_ns(const Segment& previous, const Segment& segment) {
+[[nodiscard, gnu::always_inline]] inline double get_elapsed_ns(const Segment& previous,
+                                                               const Segment& segment) {
   return static_cast<double>(segment.start_counter - previous.start_counter) *
          get_ns_per_tick(previous);
 }
@@ -40,9 +42,17 @@ inline constexpr double kMaxOscillatorError = 100e-6;
 [[nodiscard, gnu::always_inline]] inline bool are_answers_disjoint(const Segment& previous,
                                                                    const Segment& segment,
                                                                    CounterTicks counter) {
-  const Reading left = evaluate_recorded_segment(previous, counter);
-  const Reading right = evaluate_recorded_segment(segment, counter);
-  return left.has_time() && right.has_time() &&
+  // Each interval contains its served time, so this overlap needs only one multiplication.
+  if (const std::int64_t time_ns =
+          evaluate_time<UnsharedMemory>(previous, counter - previous.start_counter);
+      counter == segment.start_counter && segment.earliest_ns <= time_ns &&
+      time_ns <= segment.latest_ns) [[likely]] {
+    return false;
+  }
+  Stamp left;
+  Stamp right;
+  return evaluate_recorded_stamp(previous, counter, left) &&
+         evaluate_recorded_stamp(segment, counter, right) &&
          (left.latest_ns < right.earliest_ns || right.latest_ns < left.earliest_ns);
 }
 
@@ -57,8 +67,10 @@ struct TimeChange {
 
 /// `has_alarm` is whether the host reported a contradiction between the two segments, which shows
 /// that no change of rate within the oscillator's envelope is the explanation.
-[[nodiscard]] inline TimeChange measure_time_change(const Segment& previous, const Segment& segment,
-                                                    double elapsed_ns, bool has_alarm = false) {
+[[nodiscard, gnu::always_inline]] inline TimeChange measure_time_change(const Segment& previous,
+                                                                        const Segment& segment,
+                                                                        double elapsed_ns,
+                                                                        bool has_alarm = false) {
   // kMaxOscillatorError is allowed for as long as a host usually takes to notice it and to answer.
   constexpr double kMaxOscillatorFaultNs = 3e9;
   const double elapsed_ticks = elapsed_ns > 0 ? elapsed_ns / get_ns_per_tick(previous) : 0;
@@ -70,6 +82,15 @@ struct TimeChange {
       kMaxOscillatorError * kMaxOscillatorFaultNs + elapsed_ns * (rate_error + rate_change));
   return {subtract_times(segment.target_time_ns, previous.target_time_ns) - elapsed_ns,
           get_width_ns(previous) + get_width_ns(segment) + drift_ns};
+}
+
+/// Returns true only if measure_time_change() finds no step. It needs no division.
+[[nodiscard, gnu::always_inline]] inline bool is_change_within_bounds(const Segment& previous,
+                                                                      const Segment& segment,
+                                                                      double elapsed_ns) {
+  return previous.rate_bound_ppb >= 0 && previous.rate_bound_ppb_per_tick >= 0 && elapsed_ns >= 0 &&
+         std::abs(subtract_times(segment.target_time_ns, previous.target_time_ns) - elapsed_ns) <=
+             get_width_ns(previous) + get_width_ns(segment);
 }
 
 }  // namespace curlew

@@ -102,6 +102,19 @@ TEST_F(HistoryFilesTest, ReadsBlocksOfEveryVersionFromOneFile) {
                                   version_2_block, block, make_block(1), block));
 }
 
+TEST_F(HistoryFilesTest, EncodesTheFixtureOfEveryVersion) {
+  for (std::uint32_t version = 1; version <= kHistoryVersion; ++version) {
+    const Bytes fixture =
+        read_fixture(fmt::format("audit/fixtures/v{}/history/0000000001.history", version));
+    Bytes bytes;
+    const auto add_block = [&](const HistoryBlock& block) {
+      append_history_block(block, bytes, version);
+    };
+    EXPECT_THAT(decode_history_blocks(fixture, add_block), testing::IsEmpty());
+    EXPECT_EQ(bytes, fixture) << version;
+  }
+}
+
 TEST_F(HistoryFilesTest, TruncationOrCorruptionAtAnyByteCostsThatBlockOnly) {
   for (std::size_t index = 1; index < encode_block(2).size(); ++index) {
     for (const bool is_truncated : {false, true}) {

@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <malloc.h>
 
 #include <array>
 #include <future>
@@ -195,6 +196,9 @@ Result<> restamp_capture(const RestampOptions& options, InputFile file) {
 }
 
 Result<int> run_restamp(const RestampOptions& options) {
+  // Each part of the history reuses the memory of the previous one, without new page faults.
+  ::mallopt(M_MMAP_THRESHOLD, 8 << 20);
+  ::mallopt(M_TRIM_THRESHOLD, 16 << 20);
   CURLEW_ASSIGN_OR_RETURN(
       InputFile file, InputFile::open_input(options.input_path, options.output_path.has_value()));
   CURLEW_ASSIGN_OR_RETURN(const std::string prefix, file.peek_bytes(CaptureReader::kSignatureSize));
