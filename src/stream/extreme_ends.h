@@ -19,8 +19,9 @@ class ExtremeEnds {
     // The order of nearby ends is random, so this has no branches.
     const bool is_first = !IsBeyond{}(first_.time_ns, time_ns);
     const End other = select_end(is_first, first_, {time_ns, group});
-    second_ = select_end(differs_from_first(group) & !IsBeyond{}(second_.time_ns, other.time_ns),
-                         other, second_);
+    const bool is_other_group = differs_from_first(group);
+    const bool is_second = !IsBeyond{}(second_.time_ns, other.time_ns);
+    second_ = select_end(is_other_group & is_second, other, second_);
     first_ = select_end(is_first, {time_ns, group}, first_);
   }
 
