@@ -1,5 +1,7 @@
 # One rule for the poll rate
 
+[Load shedding](load-shedding.md) has replaced the limit and the load estimate that are described here. The demand is unchanged.
+
 ## Problem
 
 [Three policies](faster-polls.md) with about 45 constants set the rate. They still let 100,000 hosts that rebooted in

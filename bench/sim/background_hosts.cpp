@@ -8,11 +8,14 @@
 namespace curlew::sim {
 namespace {
 
-/// The rate of one representative changes the server's load by this much, within the limits below.
+/// The rate of one representative changes the server's load by this much, up to the count below.
 constexpr double kLoadPerRepresentative = 0.002;
-constexpr double kMinRepresentativeCount = 4;
 constexpr double kMaxRepresentativeCount = 256;
 constexpr std::size_t kMaxPathCount = 16;
+/// If load x service time is below this at one request in a poll interval, the default rates cause
+/// waits of about a microsecond. A few representatives on ideal paths then suffice.
+constexpr double kMaxLightWaitUs = 0.2;
+constexpr double kLightRepresentativeCount = 2;
 
 }  // namespace
 
@@ -24,9 +27,12 @@ BackgroundHosts::BackgroundHosts(const Scenario& scenario, std::size_t server_in
       random_(random) {
   const double load = host_count * to_seconds(scenario.servers[server_index].service_time) /
                       to_seconds(poll_interval_);
+  const bool is_light =
+      load * to_microseconds(scenario.servers[server_index].service_time) < kMaxLightWaitUs;
   const auto count = static_cast<std::size_t>(
-      std::clamp(load / kLoadPerRepresentative, kMinRepresentativeCount, kMaxRepresentativeCount));
-  const std::size_t path_count = std::min({client_host_indexes.size(), count, kMaxPathCount});
+      is_light ? kLightRepresentativeCount
+               : std::min(load / kLoadPerRepresentative, kMaxRepresentativeCount));
+  const std::size_t path_count = is_light ? 0 : std::min(client_host_indexes.size(), kMaxPathCount);
   for (std::size_t index = 0; index < path_count; ++index) {
     paths_.emplace_back(
         scenario,

@@ -83,6 +83,13 @@ void update_traceability(ServerSet& servers, const VoteTable& votes, std::size_t
   }
 }
 
+/// A PTP server limits its load by its grants, and its delays include the wait for a Sync. So only
+/// the extra polls of such a source are shed.
+RequestLimit get_request_limit(const ServerState& server) {
+  const RequestLimit& limit = server.poller.get_limit();
+  return server.ptp_source ? RequestLimit{.rate = std::max(limit.rate, 1.0)} : limit;
+}
+
 /// The wait for a PTP server's next Sync is no sign of load. Returns `exchange` as if that Sync had
 /// left when the request arrived.
 Exchange remove_sync_wait(Exchange exchange, const std::optional<Estimate>& estimate) {
@@ -106,7 +113,7 @@ void Host::State::send_request(const DuePoll& poll, CounterTicks now, CounterTim
   if (is_admitted && server.ptp_source) [[unlikely]] {
     start_ptp_poll(poll, now, counter_time);
   } else if (is_admitted) {
-    if (poll.is_urgent || server.poller.get_limit().rate < 1 ||
+    if (poll.is_urgent || get_request_limit(server).rate < 1 ||
         !timekeeper.get_published_estimate()) {
       server.association.skip_interleaved_mode();
     }
@@ -119,7 +126,7 @@ void Host::State::send_request(const DuePoll& poll, CounterTicks now, CounterTim
       server.poller.record_burst_request(counter_time, settings.poll_interval);
     }
   }
-  poll_scheduler.set_plan(poll.server_index, server.get_poll_plan(), server.poller.get_limit(),
+  poll_scheduler.set_plan(poll.server_index, server.get_poll_plan(), get_request_limit(server),
                           counter_time);
 }
 
@@ -226,8 +233,8 @@ void Host::State::record_reply(std::size_t server_index, ReplyResult& reply,
                                  scale.to_counter_time(receive_counter), settings.poll_interval)) {
     poll_scheduler.schedule_follow_up(server_index, now);
   }
-  poll_scheduler.set_plan(server_index, server.get_poll_plan(), server.poller.get_limit(), now);
-  if (!is_drop_reason(reply.status) && server.poller.get_limit().rate < 1) [[unlikely]] {
+  poll_scheduler.set_plan(server_index, server.get_poll_plan(), get_request_limit(server), now);
+  if (!is_drop_reason(reply.status) && get_request_limit(server).rate < 1) [[unlikely]] {
     server.exchange_poll_interval = get_poll_interval(server_index);
   }
 }

@@ -148,15 +148,6 @@ TEST_F(RequestLimiterTest, ClientOfASlowServerReactsLateAndHoldsItsRate) {
   EXPECT_EQ(get_rate(), 1.25);
 }
 
-TEST_F(RequestLimiterTest, VeryLongQueueHalvesTheRateAtOnceAndWithoutAHold) {
-  residence_time = 50us;
-  add_replies(10, 100us);
-  add_reply(2s);
-  EXPECT_EQ(get_rate(), 0.625);
-  add_replies(15, 100us);
-  EXPECT_EQ(get_rate(), 1.25);
-}
-
 TEST_F(RequestLimiterTest, UnusedLimitDecays) {
   demand = 8;
   add_replies(300, 100us);

@@ -139,7 +139,7 @@ def test_bad_scenario_exits_with_2_and_records_nothing(example_path: Path, tmp_p
     "arguments",
     [
         ("simulate", STORM_PATH, "--hosts", 0),
-        ("simulate", STORM_PATH, "--hosts", 100_001),
+        ("simulate", STORM_PATH, "--hosts", 1_000_001),
         ("simulate", STORM_PATH, "--seed", -1),
         ("simulate", STORM_PATH, "--threads", 0),
         ("simulate", STORM_PATH, "--estimator", "unknown"),

@@ -18,10 +18,12 @@ class PairPolicy {
     single_count_ = is_pair ? 0 : std::min(single_count_ + 1, kMaxTrialGap);
   }
 
-  /// `gain_us` is the first round trip of a pair minus the second.
-  void add_pair(double gain_us) {
-    pair_count_ = std::min(pair_count_ + 1, kMaxAveragedPairCount);
-    mean_gain_us_ += (std::clamp(gain_us, -kMaxGainUs, kMaxGainUs) - mean_gain_us_) / pair_count_;
+  void add_pair(double first_round_trip_us, double second_round_trip_us) {
+    if (second_round_trip_us < kMaxRoundTripUs) {
+      const double gain_us = first_round_trip_us - second_round_trip_us;
+      pair_count_ = std::min(pair_count_ + 1, kMaxAveragedPairCount);
+      mean_gain_us_ += (std::clamp(gain_us, -kMaxGainUs, kMaxGainUs) - mean_gain_us_) / pair_count_;
+    }
     trial_gap_ = is_beneficial() ? 1 : std::min(2 * trial_gap_, kMaxTrialGap);
   }
 
@@ -29,6 +31,8 @@ class PairPolicy {
   static constexpr double kMinGainUs = 4;
   /// Larger differences come from queues.
   static constexpr double kMaxGainUs = 30;
+  /// A slower exchange gives no answer, and the jitter of its queue would pass for a gain.
+  static constexpr double kMaxRoundTripUs = 2000;
   static constexpr int kMaxAveragedPairCount = 64;
   static constexpr int kMaxTrialGap = 128;
 

@@ -105,7 +105,7 @@ void PathPoller::add_exchange(std::uint64_t request_index, const Exchange& excha
   if (const Request* const first = find_request(request_index - 1);
       request->kind == RequestKind::kFollowUp && first != nullptr &&
       first->kind != RequestKind::kFollowUp && first->round_trip_us) {
-    pair_policy_.add_pair(*first->round_trip_us - *request->round_trip_us);
+    pair_policy_.add_pair(*first->round_trip_us, *request->round_trip_us);
   }
   residence_time_ = exchange.server_transmit - exchange.server_receive;
   auto queue_delays_us = flow_selector_.add_sample(request->flow_id, sample);

@@ -19,7 +19,7 @@ constexpr double kMinIncreaseShare = 0.25;
 
 /// The growth of the round trip that counts, for requests that are 1 s apart. It scales with that
 /// gap to the power of 1.5, so each halving of the rate makes jitter less likely to cause another.
-constexpr double kGrowthThresholdS = 4e-3;
+constexpr double kGrowthThresholdS = 5e-3;
 constexpr double kMinGrowthThresholdS = 1e-3;
 /// Requests that are closer leave time to wait for a second late reply.
 constexpr double kMaxConfirmationGapS = 0.3;
@@ -79,12 +79,6 @@ void RequestLimiter::record_reply(const ReplyTiming& reply, double demand, Durat
       growth > 1 || (is_queue_reported && lossy_reply_count_ > 0)) [[unlikely]] {
     halving_time_ = halving_time_.value_or(reply.send_time + get_reaction_delay(poll_interval));
     is_hold_due_ |= growth > kMinHoldGrowth && delay_s > kMinHoldDelayS;
-    if (delay_s > kMaxRouteDelayS) {
-      // No client misses such a queue, and it causes more halvings than a hold should preserve.
-      halving_time_ = reply.send_time;
-      is_hold_due_ = false;
-      hold_end_time_ = CounterTime::min();
-    }
   }
   if (halving_time_) [[unlikely]] {
     // The halving takes effect with the next request.

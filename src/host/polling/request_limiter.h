@@ -23,7 +23,7 @@ struct ReplyTiming {
 ///
 /// Invariant: the rate halves after a reply that shows more requests than the server can answer,
 /// and any other reply raises it by at most kRateIncrease. The evidence is a round trip clearly
-/// above each of the last eight, as an unlimited queue gives, or a queue that the server reports
+/// above each of the last nine, as an unlimited queue gives, or a queue that the server reports
 /// after a lost request, as a full buffer gives. So a constant delay of any size, loss by itself
 /// and the replies of other servers never halve the rate.
 class RequestLimiter {
