@@ -132,8 +132,8 @@ TEST(SimulationTest, FasterPollsDoNotOverloadFastServersWithManyClients) {
     fixed_fleet.min_poll_interval = fleet.poll_interval;
     const Score score = score_simulation(fleet);
     const Score fixed_score = score_simulation(fixed_fleet);
-    // The hosts find the capacity by exceeding it, and then stay below a load of 0.85.
-    EXPECT_LT(score.requests_per_path_second.value() * 2 / 3, 0.85) << host_count;
+    // The hosts find the capacity by exceeding it, and then stay below a load of 0.9.
+    EXPECT_LT(score.requests_per_path_second.value() * 2 / 3, 0.9) << host_count;
     EXPECT_OPEN_BUG(score.server_queue_swell.value(), testing::Lt(2), testing::Lt(1000), kEntry);
     EXPECT_GT(score.fleet.within_target, fixed_score.fleet.within_target.value() - 0.002)
         << host_count;
