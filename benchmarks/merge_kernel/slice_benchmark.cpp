@@ -64,7 +64,7 @@ std::vector<RecordedEvent> draw_events(const Workload& workload, std::uint32_t s
   for (double elapsed_ns = gap_ns(random); elapsed_ns < duration_ns; elapsed_ns += gap_ns(random)) {
     auto offset_ns = static_cast<std::int64_t>(elapsed_ns);
     if (workload.disorder_ns > 0 && random() % 16 == 0) {
-      offset_ns -= std::min<std::int64_t>(offset_ns, random() % workload.disorder_ns);
+      offset_ns -= std::min(offset_ns, static_cast<std::int64_t>(random() % workload.disorder_ns));
     }
     const std::int64_t time_ns = kStartNs + offset_ns - offset_ns % workload.resolution_ns;
     const double bound_ns = base_bound_ns + std::fmod(elapsed_ns, 1e9) * 1e-5;

@@ -175,7 +175,7 @@ TEST_P(SliceMergeTest, RevisionsAndJoinsEqualBatchMerge) {
       }
       for (std::size_t index = 0; index < files.size(); ++index) {
         std::size_t& count = block_counts[merger][index];
-        const std::size_t added_count = draw_below(files[index].decoded.blocks.size() - count) / 2;
+        const std::size_t added_count = random() % (files[index].decoded.blocks.size() - count) / 2;
         if (revision == 0 || added_count > 0) {
           request.inputs.push_back(make_input(files[index], count, count + added_count));
           count += added_count;
