@@ -68,6 +68,9 @@ The output was in memory, so these show nothing about a disk. A backlog is busy 
 operating system (half of that clears new pages), and 4% Zstandard. No function of the scheduler or the manifests is above 0.5%. At the live edge, the last
 host's watermark decides when a slice can start.
 
+At 12 million events a second and a load of 70 to 95, the p99 was 6.7 and 4.9 s: the generator was itself over a second late, so slices were sealed and merged twice.
+With 400 sources and 20 million events a second, one of three single-threaded mergers was killed, and the p99 was 3.9 s, of which 3 s are the takeover timeout.
+
 | Change | Before | After |
 | --- | --- | --- |
 | In a backlog, several merges at once on one thread each; 120 million events from directories | 10.1 and 10.6 s; 16.6 core-seconds | 5.6 and 5.1 s; 14.3 core-seconds |
