@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <unistd.h>
@@ -166,7 +167,14 @@ Result<> SnapshotCache::save_image(const SnapshotKey& key, ByteView image,
   if (!file.is_open()) {
     return make_errno_failure("cannot create a file in {}", options_.directory.string());
   }
+  rlimit file_size_limit{RLIM_INFINITY, RLIM_INFINITY};
+  ::getrlimit(RLIMIT_FSIZE, &file_size_limit);
   const auto write_range = [&](std::uint64_t offset, ByteView bytes) -> Result<> {
+    // SIGXFSZ would end the process.
+    if (offset + bytes.size() > file_size_limit.rlim_cur) {
+      return make_failure("it exceeds the file size limit (ulimit -f) of {} bytes",
+                          file_size_limit.rlim_cur);
+    }
     if (offset + bytes.size() > max_size) {
       return make_failure("it exceeds the {} of {} MiB",
                           max_size < size_limit ? "usable disk space" : "size limit",

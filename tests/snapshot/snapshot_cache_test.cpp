@@ -3,7 +3,6 @@
 #include <gmock/gmock.h>
 #include <sys/resource.h>
 
-#include <csignal>
 #include <fstream>
 #include <random>
 #include <thread>
@@ -114,16 +113,14 @@ TEST_F(SnapshotCacheTest, EvictsLeastRecentlyUsedSnapshotAndNoOtherFile) {
   EXPECT_TRUE(fs::exists(directory_ / "notes.snapshot"));
 }
 
-TEST_F(SnapshotCacheTest, LeavesNoFileAfterFailedWrite) {
+TEST_F(SnapshotCacheTest, LeavesNoFileAndRaisesNoSignalAboveFileSizeLimit) {
   rlimit original{};
   ASSERT_EQ(::getrlimit(RLIMIT_FSIZE, &original), 0);
   const rlimit lowered{1000, original.rlim_max};
-  const auto handler = std::signal(SIGXFSZ, SIG_IGN);
   ASSERT_EQ(::setrlimit(RLIMIT_FSIZE, &lowered), 0);
   const Result<> result = save_image(1, make_image(1, kMebibyte));
   ::setrlimit(RLIMIT_FSIZE, &original);
-  std::signal(SIGXFSZ, handler);
-  EXPECT_THAT(result.error().message, HasSubstr("cannot write"));
+  EXPECT_THAT(result.error().message, HasSubstr("file size limit (ulimit -f) of 1000 bytes"));
   EXPECT_TRUE(fs::is_empty(directory_));
 }
 
