@@ -82,6 +82,13 @@ Result<> read_surveyed_server(const Json& object, Survey& survey) {
   server.root_distance = Duration(*root_distance);
   server.proposed_delay = Duration(std::min(forward.value_or(0), reverse.value_or(0)));
   server.configured_delay = Duration(configured.value_or(0));
+  // The model would shorten the declaration to fit, and then count on a proof that is false.
+  if (2 * server.configured_delay > server.min_round_trip) {
+    return make_input_error(
+        "a round trip of {} disproves the configured delay of {} each way; replace that delay with "
+        "the survey's proposal, and survey again",
+        format_duration(server.min_round_trip), format_duration(server.configured_delay));
+  }
   survey.servers.push_back(std::move(server));
   return {};
 }

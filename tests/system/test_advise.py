@@ -125,6 +125,10 @@ def test_models_a_real_survey(tmp_path: Path) -> None:
         ('{"servers": [{"name": "a", "min_round_trip_ns": null}]}', "no server has"),
         (SURVEY_PATH.read_text().replace("40000", "null"), "2 measured votes are too few"),
         (SURVEY_PATH.read_text().replace("b2", "B1"), "duplicate name"),
+        (
+            SURVEY_PATH.read_text().replace('0, "vote_index": 1', '180001, "vote_index": 1'),
+            "servers[1]: a round trip of 360us disproves the configured delay",
+        ),
     ],
     ids=lambda value: value[:30],
 )
