@@ -47,7 +47,9 @@ the two scores are equal by construction. Kinds of event are deferred only if th
 
 A second random test compares this with a run that knows all events from the start. It found two errors of the first version: no
 probe was ever taken, and an appended event reset the poll rate of the background hosts. Since then 400 scenarios agree, and 300 across
-processes. One difference remains possible: a reply that waits over 15 s in a queue just then misses an event that starts with the scored part.
+processes. A later test found a third, with servers that take 1 s for each request: a reply is computed when its request is sent, so one that
+queued for over 15 s missed an outage that started with the scored part. The first part now ends before any queue reaches that far.
+A fixed margin of a packet's lifetime would have cost every run two minutes, and an unbounded queue can exceed it.
 
 The live bench's warmup uses no snapshot. Its daemons learn their servers' ports, which differ in each run.
 

@@ -148,6 +148,14 @@ double FleetQueues::get_delayed_share() const {
          static_cast<double>(std::max<std::size_t>(request_count_, 1));
 }
 
+sim::ScenarioTime FleetQueues::find_idle_time() {
+  sim::ScenarioTime idle_time{};
+  for (ServerState& server : servers_) {
+    idle_time = std::max(idle_time, server.queue.get_fifo().get_idle_time());
+  }
+  return idle_time;
+}
+
 void FleetQueues::prepare_slice(std::size_t server_index, std::size_t slice_index, Keys& scratch) {
   ServerState& server = servers_[server_index];
   Slice& slice = server.slices[slice_index];

@@ -71,6 +71,9 @@ class FleetQueues {
   /// Returns the share of the last resolved epoch's requests that waited.
   [[nodiscard]] double get_delayed_share() const;
 
+  /// Returns when all servers will have served the requests of the resolved epochs.
+  [[nodiscard]] sim::ScenarioTime find_idle_time();
+
   /// Returns the exclusive limit of `request_index`.
   [[nodiscard]] std::size_t get_max_request_count() const {
     return std::size_t{1} << request_bits_;

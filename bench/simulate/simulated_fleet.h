@@ -38,9 +38,10 @@ class SimulatedFleet {
 
   /// Returns the epoch that is planned, and not yet run.
   [[nodiscard]] sim::TimeSpan get_epoch() const { return epoch_; }
-  /// Returns the end of the epoch that the next run_epoch() plans.
-  [[nodiscard]] sim::ScenarioTime get_next_epoch_end() const {
-    return choose_epoch_end(epoch_.end);
+  /// Returns how far the next run_epoch() computes: it plans a further epoch, and computes the
+  /// reply to each request of this one, however long that request waits in its queue.
+  [[nodiscard]] sim::ScenarioTime find_next_horizon() {
+    return std::max(choose_epoch_end(epoch_.end), queues_.find_idle_time());
   }
   /// Runs the planned epoch and plans the next. The first and the last epoch are empty.
   void run_epoch();

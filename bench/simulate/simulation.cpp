@@ -29,7 +29,7 @@ std::unique_ptr<SimulatedFleet> compute_warm_fleet(const WarmupPlan& plan,
       plan.scenario, describe_run(plan.scenario, "warmup", run.estimator), options,
       plan.scenario.duration);
   while (!plan.is_empty() && fleet->get_epoch().end <= plan.max_run_time &&
-         fleet->get_next_epoch_end() <= plan.max_planned_time) {
+         fleet->find_next_horizon() <= plan.max_planned_time) {
     run_reported_epoch(*fleet, options, run.duration);
   }
   fleet->stop_workers();

@@ -15,7 +15,8 @@ namespace curlew {
 struct WarmupPlan {
   /// Omits the name, and if it can, the scored duration and a suffix of the events.
   sim::Scenario scenario;
-  /// The part ends before the hosts would run past the first time, or plan past the second.
+  /// The part ends before the hosts would run past the first time, or plan a request or a
+  /// reply past the second.
   sim::ScenarioTime max_run_time{};
   sim::ScenarioTime max_planned_time{};
 

@@ -80,6 +80,46 @@ TEST(WarmupSnapshotTest, DeferringEventsChangesNoRandomScore) {
   EXPECT_GT(deferred_count, get_scenario_count());
 }
 
+/// Compares both ways to run `scenario`, with each of several events as the warmup ends.
+void expect_deferral_changes_no_score(const sim::Scenario& scenario) {
+  for (const char* const event :
+       {"kind = 'server_outage', duration = '20s'", "kind = 'loss', probability = 0.5",
+        "kind = 'route_change', reverse = '1ms'", "kind = 'frequency_step', ppm = 1",
+        "kind = 'counter_jump', step = '1ms'", "kind = 'poll_lockstep', window = '1ms'",
+        "kind = 'server_error', step = '1ms', servers = ['b1']"}) {
+    sim::Scenario variant = scenario;
+    variant.events.push_back(make_test_scenario(fmt::format("{{at = '6m', {}}}", event)).events[0]);
+    // Short epochs end the WarmupPlan close to its limits.
+    EXPECT_EQ(format_score_json(score_simulation(variant, {.max_epoch_length = 1s})),
+              format_score_json(
+                  score_simulation(variant, {.max_epoch_length = 1s, .defers_events = false})))
+        << event;
+  }
+}
+
+constexpr std::string_view kBoundaryKeys = "duration = '7m'\nwarmup = '6m'";
+
+TEST(WarmupSnapshotTest, ReplyThatQueuesPastWarmupMeetsDeferredEvent) {
+  sim::Scenario scenario = make_test_scenario("", kBoundaryKeys);
+  for (sim::Server& server : scenario.servers) {
+    server.service_time = 1s;
+  }
+  expect_deferral_changes_no_score(scenario);
+}
+
+TEST(WarmupSnapshotTest, DeferringEventsChangesNoScoreWithFaultThatOutlastsWarmup) {
+  for (const char* const event :
+       {"kind = 'congestion', standing = '100s', direction = 'forward'",
+        "kind = 'counter_jump', step = '-1h'", "kind = 'freeze', duration = '310s'",
+        "kind = 'suspend', duration = '310s'",
+        "kind = 'restart', mode = 'reboot', duration = '310s'",
+        "kind = 'disk_fault', mode = 'stall', duration = '310s'"}) {
+    SCOPED_TRACE(event);
+    expect_deferral_changes_no_score(sim::scale_scenario(
+        make_test_scenario(fmt::format("{{at = '1m', {}}}", event), kBoundaryKeys), 1));
+  }
+}
+
 TEST(WarmupSnapshotTest, SnapshotOfAnotherProcessAndVariantChangesNoRandomScore) {
   // The child of this death test is a new execution, so its libraries, stacks and malloc heap have
   // other addresses. It inherits the variable.
