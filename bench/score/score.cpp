@@ -243,7 +243,14 @@ Score compute_score(const RunDescription& run, const Tally& tally, const Storage
   return score;
 }
 
-std::optional<bool> is_goal_met(const ProbeSummary& probes) {
+std::optional<bool> is_goal_met(const Score& score) {
+  if (!is_complete(score.storage) || !score.invalid_reasons.empty()) {
+    return std::nullopt;
+  }
+  if (score.verdict == RunVerdict::kFailed) {
+    return false;
+  }
+  const ProbeSummary& probes = score.fleet;
   if (probes.proved_within_target) {
     return *probes.proved_within_target >= score_limits::kGoalShare;
   }

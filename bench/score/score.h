@@ -159,9 +159,9 @@ struct ScoredRun {
 /// Returns 0 if the run is complete and valid, has answers and broke no promise, and 1 otherwise.
 [[nodiscard]] int get_exit_code(const Score& score);
 
-/// Whether 99% of the probes had a proved bound of 50 us. Empty if the run does not show it. The
-/// goal is no promise, and does not affect the verdict.
-[[nodiscard]] std::optional<bool> is_goal_met(const ProbeSummary& probes);
+/// Whether 99% of the probes had a proved bound of 50 us, and no promise broke. Empty if the run
+/// does not show it. The goal is no promise, and does not affect the verdict.
+[[nodiscard]] std::optional<bool> is_goal_met(const Score& score);
 
 /// Returns the hosts that have a scored probe, in index order.
 [[nodiscard]] std::vector<HostSummary> summarize_hosts(const Tally& tally);

@@ -120,7 +120,7 @@ Json convert_score(const Score& score) {
       {"duration_s", convert_seconds(score.run.duration)},
       {"warmup_s", convert_seconds(score.run.warmup)},
       {"verdict", get_verdict_name(score.verdict)},
-      {"goal_met", is_goal_met(score.fleet)},
+      {"goal_met", is_goal_met(score)},
       {"promises", convert_promises(
                        score, [](const auto& promise) { return get_status_name(promise.status); })},
       {"promise_evidence",

@@ -57,7 +57,7 @@ std::string format_run_settings(const RunDescription& run) {
 }
 
 std::string_view get_goal_label(const Score& score) {
-  const std::optional<bool> is_met = is_goal_met(score.fleet);
+  const std::optional<bool> is_met = is_goal_met(score);
   if (!is_met) {
     return "unknown";
   }
@@ -66,9 +66,14 @@ std::string_view get_goal_label(const Score& score) {
 
 std::string describe_goal(const Score& score) {
   const ProbeSummary& fleet = score.fleet;
-  const std::optional<bool> is_met = is_goal_met(fleet);
+  const std::optional<bool> is_met = is_goal_met(score);
   if (!is_met) {
-    return "50 us goal unknown: the run did not record which bounds were proved.";
+    return is_complete(score.storage) && score.invalid_reasons.empty()
+               ? "50 us goal unknown: the run recorded no share of proved bounds."
+               : "50 us goal unknown: the run is incomplete or invalid.";
+  }
+  if (score.verdict == RunVerdict::kFailed) {
+    return "50 us goal missed: a run that breaks a promise does not meet it.";
   }
   std::string text = fmt::format(
       "50 us goal {}: {} of the requests had a {}bound within 50 us, and the goal is {}.",

@@ -31,6 +31,28 @@ TEST_F(ScoreTest, UnsynchronizedIsAMissAndNoAnswer) {
   EXPECT_EQ(score.sites.at(1).error_us.max, 2);
 }
 
+TEST_F(ScoreTest, OnlyCompleteAndValidRunThatKeepsItsPromisesMeetsGoal) {
+  for (int second = 0; second < 100; ++second) {
+    record_probe(make_probe(second * 1s, 0us, 20us));
+  }
+  EXPECT_EQ(is_goal_met(get_score()), true);
+
+  for (const StorageSummary& storage : {StorageSummary{.lost_batches = {"batch 1 is damaged"}},
+                                        StorageSummary{.missing = {"shard 1 recorded nothing"}}}) {
+    const Score score = compute_score(run, tally, storage);
+    EXPECT_EQ(is_goal_met(score), std::nullopt);
+    EXPECT_THAT(describe_goal(score), testing::HasSubstr("unknown: the run is incomplete"));
+  }
+  Tally invalid_tally = tally;
+  invalid_tally.record_invalid_reason("the emulator dropped packets");
+  EXPECT_EQ(is_goal_met(compute_score(run, invalid_tally)), std::nullopt);
+
+  record_probe(make_probe(100s, 40us, 20us));
+  ASSERT_EQ(get_score().fleet.proved_within_target, 1);
+  EXPECT_EQ(is_goal_met(get_score()), false);
+  EXPECT_THAT(describe_goal(get_score()), testing::HasSubstr("missed: a run that breaks"));
+}
+
 TEST_F(ScoreTest, WarmupIsNotScored) {
   run.warmup = 10s;
   tally = Tally(run);

@@ -148,7 +148,8 @@ def test_compares_runs_and_names_what_is_missing(browser: webdriver.Chrome, tmp_
     assert read_texts(browser, ".promises tr:first-child .badge") == ["passed", "incomplete"]
     assert min(browser.execute_script(COUNT_LINE_PIXELS)) > 0
     find_elements(browser, "nav a")[2].click()
-    wait_until(lambda: read_texts(browser, "h1 .badge")[:1] == ["incomplete"], "the second view")
+    expected_badges = ["incomplete", "50 us goal unknown"]
+    wait_until(lambda: read_texts(browser, "h1 .badge") == expected_badges, "the second run's view")
     assert "shard 0 (4 of 4 hosts) did not finish" in read_texts(browser, ".defect")[0]
 
 
