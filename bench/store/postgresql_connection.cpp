@@ -167,26 +167,36 @@ class PostgresqlConnection final : public SqlConnection {
   }
 
   Result<std::vector<SqlRow>> run_query(const SqlStatement& statement) override {
+    return retry_after_reindex([&] { return run_statement(statement); });
+  }
+
+  Result<std::vector<std::vector<SqlRow>>> commit_transaction(
+      std::span<const SqlStatement> statements) override {
+    return retry_after_reindex([&] { return run_transaction(statements); });
+  }
+
+ private:
+  /// A damaged index can refuse every statement, and the tables have all of its data.
+  template <typename Operation>
+  std::invoke_result_t<Operation> retry_after_reindex(const Operation& run_operation) {
+    error_state_.clear();
+    auto result = run_operation();
+    if (!result && access_ == StoreAccess::kWrite && error_state_ == kIndexCorruptedState &&
+        run_transaction(std::array{SqlStatement{"REINDEX TABLE curlew_batches"},
+                                   SqlStatement{"REINDEX TABLE curlew_run_stores"}})) {
+      return run_operation();
+    }
+    return result;
+  }
+
+  Result<std::vector<SqlRow>> run_statement(const SqlStatement& statement) {
     CURLEW_RETURN_IF_ERROR(send_statement(statement));
     CURLEW_ASSIGN_OR_RETURN(auto results, receive_results());
     return std::move(results.at(0));
   }
 
-  Result<std::vector<std::vector<SqlRow>>> commit_transaction(
-      std::span<const SqlStatement> statements) override {
-    auto results = run_transaction(statements);
-    // Entries that lead to a lost page can refuse every insert, and the table has all their data.
-    if (!results && access_ == StoreAccess::kWrite && error_state_ == kIndexCorruptedState &&
-        run_transaction(std::array{SqlStatement{"REINDEX TABLE curlew_batches"}})) {
-      return run_transaction(statements);
-    }
-    return results;
-  }
-
- private:
   Result<std::vector<std::vector<SqlRow>>> run_transaction(
       std::span<const SqlStatement> statements) {
-    error_state_.clear();
     warning_.clear();
     CURLEW_RETURN_IF_ERROR(send_statement({"BEGIN ISOLATION LEVEL READ COMMITTED"}));
     CURLEW_RETURN_IF_ERROR(send_statement({kTransactionSettings}));
@@ -264,7 +274,7 @@ class PostgresqlConnection final : public SqlConnection {
       }
     }
     if (PQtransactionStatus(connection_.get()) == PQTRANS_INERROR) {
-      CURLEW_RETURN_IF_ERROR(run_query({"ROLLBACK"}));
+      CURLEW_RETURN_IF_ERROR(run_statement({"ROLLBACK"}));
     }
     if (error) {
       return tl::unexpected(*error);

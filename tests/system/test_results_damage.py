@@ -104,6 +104,19 @@ def test_damage_to_one_of_two_copies_loses_no_batch(
         assert [show_run(tmp_path, score["run_id"], option) for score in scores] == scores
 
 
+@pytest.mark.parametrize("index", [BATCH_INDEX, "'curlew_run_stores_pkey'"])
+def test_next_run_rebuilds_a_damaged_index(cluster: Cluster, tmp_path: Path, index: str) -> None:
+    option = cluster.options[0]
+    scores = [record_run(tmp_path, "first", option)]
+    path = cluster.find_relation_file(0, index)
+    cluster.kill_node(0)
+    damage_page(path, "zeroed", 1)
+    cluster.resume_nodes()
+
+    scores.append(record_run(tmp_path, "second", option))
+    assert [show_run(tmp_path, score["run_id"], option) for score in scores] == scores
+
+
 def test_commits_after_a_damaged_log_record_are_restored(cluster: Cluster, tmp_path: Path) -> None:
     """PostgreSQL takes the damaged record for the end of its log, and reports no error."""
     cluster.kill_node(2)
