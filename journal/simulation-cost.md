@@ -136,3 +136,95 @@ Storm with 8 hosts takes 7,650 instructions for each exchange, against 8,140 in 
 time. The point estimate has 23%, polling 17%, the world model 15%, packets 10%, the event loop and
 queues 10%, the bound 9% and the host with its page 9%. A free bench would give about 1.25 million
 exchanges a second, so the target of 1.5 needs a product that does less for each exchange.
+
+## After release 0.5.0
+
+The target was a third of 0.5.0's CPU time on storm. **The result is 0.67.** The bound's redesign had reached 0.91.
+
+| Run, side by side on a loaded Zen 5 | 0.5.0 | After the redesign | Now |
+| --- | --- | --- | --- |
+| Storm, 4,000 hosts, four threads, one run | 1,818 s | | 1,217 s: 0.67 |
+| Its peak memory | 0.97 GB | | 2.6 GB |
+| Storm with 8 hosts and no others, one core | 1 | 0.91 | 0.69 |
+| Instructions for each exchange, with 4 hosts | 15,900 | 11,600 | 8,400 |
+| `storm-realistic-short`, 24 hosts | 1 | 0.94 | 0.76 |
+| The same with `--declare 0.94 --route-floors` | 1 | 0.96 | 0.79 |
+| `relays-realistic`, 24 hosts | No relays | 1 | 0.78 |
+| The first 12 minutes of `twelve-sites`, 300 hosts | No relays | 1 | 1.32 |
+
+The last column includes load shedding, which adds about 450 instructions to an exchange. Its background hosts have a fixed cost that dominates
+a small sample of a large fleet: with 100 hosts, the last row was 0.89 before that change and 1.88 after it.
+
+### Changes
+
+Each figure is CPU time over that of the previous version, with both on one core at the same time. Only the fifth row changes a score.
+
+| Kept | Storm | Realistic, declared |
+| --- | --- | --- |
+| The window moves without a copy of each round's exchanges; the fourth row replaced this | 0.96 | 0.98 |
+| Each increment of an exchange is computed once. The vote ranks in registers, a replay skips the verdicts, and the search of the drift's hull starts at the last result. | 0.93 | 0.97 |
+| Vectorized likelihoods, no hopeless pairs for the baseline, and no repeated checks of paths and local references | 0.95 | 0.97 |
+| The log's exchanges in one array | 0.975 | 1.01 |
+| A steady window moves by three steps | 0.89 | 0.97 |
+| One copy of an exchange in the timekeeper, no draw for a certain delivery, a cached holdover stream | 0.975 | 0.98 |
+| The window keeps its buffer, which saves a tenth of the memory | 0.98 | |
+
+| Not kept | Ratio | Reason |
+| --- | --- | --- |
+| Every window moves by 60 s, with the next row | 0.91 | See below |
+| No selection among up to six exchanges of a merged round | 0.99 | Changes scores |
+| Profile-guided optimization | 0.986 | |
+| The interleaved state swapped field by field | 23 instructions | Harder to read |
+
+### The steady window
+
+A move replays one and a half windows, so at eight moves each exchange was folded ten times: a fifth of all instructions.
+
+| Step of the 3-minute window | Answered, 150 declared traces of the search | Availability, 300 swarm scenarios |
+| --- | --- | --- |
+| 22.5 s | 71.272% | 79.968% |
+| Always 45 s | 71.246% | 79.900% |
+| Always 60 s | 71.178% | 79.879% |
+| 67.5 s while steady (chosen) | 71.270% | 79.976% |
+| 90 s while steady | 71.270% | 79.972% |
+
+The means made a fixed 45 s look free. But from 40 s on, `RestartBehindAQueueDoesNotShortenTheHoldover` lost answers: behind a new queue, the oldest
+exchanges are the only good ones. So the window takes the long step only if the exchanges that remain are as good as those that it drops. With 90 s,
+it would be shorter than the 110 s for which a server's best limit counts.
+
+**The bound is still proved.** The rule only selects the window's start, which is never earlier than before, and the replay of any part of a log
+holds. It reads round trips and advertised errors, so no declaration changes it. Any server can prevent the long step and none can cause
+it, so liars do not shorten the window. The cost is that the comparison of the old and the new bound at a move, which can
+show too many liars, runs every 67.5 s on steady paths.
+
+| Check | 22.5 s | Chosen |
+| --- | --- | --- |
+| Within 50 us, 120 random scenarios | 92.85% | 92.87% |
+| Bound within 50 us, 80 declared ones | 76.38% | 76.46% |
+| Availability, 1,000 swarm scenarios | 79.105% | 79.093% |
+
+No scenario lost 5 points or failed, and 450 seeds of the search's four families had no wrong answer.
+
+### What stands in the way
+
+A bare loop of delays, limits and a vote takes 33 ns for each exchange, and storm takes 1,590. The target is 780, or about 4,100 instructions.
+
+| Part | Instructions for each exchange |
+| --- | --- |
+| The bound, the estimate and their glue | 3,040 |
+| World model, event loop, queues and scorer | 1,620 |
+| Polling | 1,410 |
+| Host, leap seconds and page | 1,260 |
+| NTP client and server | 810 |
+| The C library and start-up | 260 |
+
+**With a free estimator, 5,400 instructions would remain, which is 0.43 of 0.5.0.** Time follows the instruction count: an exchange costs about the same
+with 8 hosts and with 4,000, no function has 8% of the profile, and the compiler's own profile gains 1.4%. The run uses no disk or network to speak of. The
+estimate of a fifth assumed 650 ns for the daemon's code, but polling, the host and the NTP client alone take about that. A third needs a daemon
+that does less for each exchange in every layer, or a warmup that does not run it.
+
+### Memory
+
+The window's log has 120 bytes for each exchange, and is up to 0.5 MB in fast polls. With 400 hosts, half of them behind a full queue, 0.5.0 peaks at
+125 MB, the log with a vector for each round at 208, and the array at 291. The array's growth leaves holes in the heap, and a long step delays the merging.
+A packed exchange of 64 bytes, in chunks of one size, would remove most of that. It was not built.
