@@ -52,3 +52,21 @@ Failures:
 - **`ssl_ecdh_curve X25519` in nginx.** Half of a handshake was P-384, which the test machine's OpenSSL configuration prefers. The setting
   added a round trip and saved a fifth. The groups are left to the system's policy.
 - **The benchmark gave all hosts one clock identifier**, so the merge ordered them as the threads of one host, a path that a fleet does not take.
+
+## The whole stream
+
+`benchmarks/stream/run.sh local` on an otherwise idle AMD EPYC with 32 cores: 4,000 uneven sources over TLS, files in memory, every event checked.
+
+| Run | Result |
+| --- | --- |
+| Backlog of 1.6 billion events, 4 threads | 105 and 112 core-seconds: 14 to 15 million events each. A third run gave no result within the 50 s allowed for generating, merging and checking. |
+| The same, less the 33 core-seconds of a run without load | 45 and 49 ns an event: 20 to 22 million, against the target of 30 |
+| Peak memory in that backlog, with the setting at 2,048 MiB | 2,142 MiB; 296 MiB without load |
+| Live, 10 million a second, 4 threads 75% busy | p50 1.23 s, p99 1.44 s. Before the aligned syncs and the faster kernel: 1.59 and 1.77 s. |
+| Live, 20 million a second, 8 threads 53% busy | p50 1.59 s, p99 1.76 s; before: 1.98 and 2.15 s |
+| Live, 20 million a second, one of two mergers with 5 threads killed | p99 4.93 s; the survivor was 62% busy |
+| Live, 20 million a second, 4 threads, load starting 9 s after the launch | p99 3.9 to 5.0 s in three runs: overloaded, with the handshakes still running |
+
+The other live rows are single runs of 10 s. Live load costs 210 to 300 ns an event, because a source's block has only 50 to 100 events, and
+the 7,600 requests of a slice take about 0.7 core-seconds whatever its size. In the backlog, retrieval is about 6 ns an event by the table above, and the
+merge most of the rest.

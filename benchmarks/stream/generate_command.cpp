@@ -58,7 +58,8 @@ class SimulatedHost {
       }
       stamp_format::EncodedBlock block = encode_block(events, encoder);
       // Files with one clock identifier would count as the threads of one host.
-      block.totals.clock_id = 1 + (events[0].event_id >> SourceWorkload::kIndexBitCount);
+      block.totals.clock_id =
+          1 + static_cast<std::uint32_t>(events[0].event_id >> SourceWorkload::kIndexBitCount);
       files_->write_block(block);
     }
   }
