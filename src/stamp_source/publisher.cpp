@@ -89,6 +89,7 @@ class DirectoryPublisher final : public StampPublisher {
     }
     // The writer that is furthest behind comes first, so that a backlog advances evenly.
     std::vector<std::pair<std::int64_t, std::uint64_t>> order;
+    order.reserve(followers_.size());
     for (const auto& [writer_id, follower] : followers_) {
       order.emplace_back(follower.get_position().watermark_ns, writer_id);
     }

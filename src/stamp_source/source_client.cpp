@@ -147,7 +147,7 @@ void SourceClient::cache_snapshot(std::shared_ptr<const Snapshot> snapshot,
   }
   free_cache_size_ += snapshot_ ? snapshot_->get_size() : 0;
   snapshot_.reset();
-  if ((free_cache_size_ -= snapshot->get_size()) < 0) {
+  if (free_cache_size_.fetch_sub(snapshot->get_size()) < snapshot->get_size()) {
     free_cache_size_ += snapshot->get_size();
     return;
   }

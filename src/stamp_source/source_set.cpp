@@ -87,6 +87,7 @@ std::map<std::size_t, std::uint64_t> find_oversized_sources(std::span<const Rang
     size += std::min(request.range->get_size(), ~size);
   }
   std::vector<std::pair<std::uint64_t, std::size_t>> order;
+  order.reserve(sizes.size());
   for (const auto& [source_index, size] : sizes) {
     order.emplace_back(size, source_index);
   }

@@ -44,6 +44,16 @@ std::vector<std::int64_t> decode_times(const BlockHeader& header, stamp_format::
   return times_ns;
 }
 
+/// Returns whether `other` is of the same writer as `own` or, without `needs_same_writer`, its
+/// boot.
+bool is_related_file(const stamp_format::FileHeader& other, const stamp_format::FileHeader& own,
+                     bool needs_same_writer) {
+  return needs_same_writer
+             ? other.writer_id == own.writer_id
+             : other.boot_id == own.boot_id && own.boot_id != decltype(own.boot_id){} &&
+                   other.host_name == own.host_name;
+}
+
 }  // namespace
 
 void IndexUpdate::add_range(const ListedFile& file, const StreamInterval& interval,
@@ -119,18 +129,22 @@ Result<bool> WriterFollower::index_new_blocks(IndexUpdate& update) {
       record_death(update);
       break;
     }
-    if (position_.state != State::kAwaitingNextFile ||
-        next->header.file_index != position_.file_index + 1) {
-      begin_gap(update, fmt::format("{}: the writer's earlier blocks are missing", next->name));
-    }
-    position_.state = State::kReading;
-    position_.file_index = next->header.file_index;
-    position_.offset = position_.range_offset = sizeof next->header;
-    position_.counter_event_count = seen_size_ = 0;
-    file_.reset();
+    begin_next_file(update, *next);
   }
   file_.reset();
   return true;
+}
+
+void WriterFollower::begin_next_file(IndexUpdate& update, const ListedFile& next) {
+  if (position_.state != State::kAwaitingNextFile ||
+      next.header.file_index != position_.file_index + 1) {
+    begin_gap(update, fmt::format("{}: the writer's earlier blocks are missing", next.name));
+  }
+  position_.state = State::kReading;
+  position_.file_index = next.header.file_index;
+  position_.offset = position_.range_offset = sizeof next.header;
+  position_.counter_event_count = seen_size_ = 0;
+  file_.reset();
 }
 
 Result<bool> WriterFollower::index_file(IndexUpdate& update, bool is_alive) {
@@ -262,10 +276,7 @@ Result<bool> WriterFollower::choose_reference(IndexUpdate& update) {
     stamp_format::ReferencePoint first;
     bool is_pending = false;
     for (const auto& [id, listed] : update.directory.get_files()) {
-      const bool is_same_boot = listed.header.boot_id == own.boot_id &&
-                                own.boot_id != decltype(own.boot_id){} &&
-                                listed.header.host_name == own.host_name;
-      if (is_own_pass ? id.writer_id != writer_id_ : !is_same_boot) {
+      if (!is_related_file(listed.header, own, is_own_pass)) {
         continue;
       }
       CURLEW_ASSIGN_OR_RETURN(auto file, LocalStampFile::open(update.directory.get_path(), listed));
@@ -278,7 +289,7 @@ Result<bool> WriterFollower::choose_reference(IndexUpdate& update) {
       const BlockHeader last = block ? block->header : BlockHeader{};
       const stamp_format::ReferencePoint& reference = last.reference;
       if (!reference.has_value()) {
-        is_pending = is_pending || (is_own_pass && is_alive && !first.has_value());
+        is_pending |= is_own_pass && is_alive && !first.has_value();
       } else if (!first.has_value() || reference.counter_ns < first.counter_ns) {
         first = reference;
         is_pending = is_alive && last.kind == BlockKind::kOrdinary &&

@@ -53,6 +53,7 @@ class WriterFollower {
   /// Returns the writer's first file whose index is at least `file_index`, or null.
   [[nodiscard]] const ListedFile* find_file(const IndexUpdate& update,
                                             std::uint64_t file_index) const;
+  void begin_next_file(IndexUpdate& update, const ListedFile& next);
   void begin_gap(IndexUpdate& update, std::string_view cause);
   void end_gap(IndexUpdate& update, std::int64_t end_ns);
   void record_death(IndexUpdate& update);

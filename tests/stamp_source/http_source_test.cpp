@@ -48,7 +48,8 @@ class ScriptedHttpServer {
   void serve_connection(const FileDescriptor& connection) const {
     std::string request;
     for (char character = 0; ::recv(connection.get(), &character, 1, 0) == 1;) {
-      if ((request += character).ends_with("\r\n\r\n")) {
+      request += character;
+      if (request.ends_with("\r\n\r\n")) {
         handler_(std::exchange(request, {}), [&connection](std::string_view text) {
           return ::send(connection.get(), text.data(), text.size(), MSG_NOSIGNAL) >= 0;
         });

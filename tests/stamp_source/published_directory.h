@@ -29,6 +29,7 @@ class ManualWriter : public FileSeries {
   void write_events(const std::map<std::uint64_t, std::int64_t>& times_ns,
                     stamp_format::EventKind kind = stamp_format::EventKind::kSynchronized) {
     std::vector<stamp_format::RecordedEvent> events;
+    events.reserve(times_ns.size());
     const std::int64_t bound_ns = has_interval(kind) ? 20'000 : 0;
     for (const auto& [event_id, time_ns] : times_ns) {
       events.push_back({{time_ns, time_ns - bound_ns, time_ns + bound_ns}, event_id, kind});

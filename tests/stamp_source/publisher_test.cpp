@@ -109,7 +109,7 @@ TEST_F(PublisherTest, LateEventAddsOnlyItsOwnBlockToAnOldInterval) {
 
 TEST_F(PublisherTest, ListingStaysSmallForHours) {
   ManualWriter writer(get_path("feed.stamps"));
-  constexpr std::int64_t kCellCount = 2 * 36'000;
+  constexpr std::int64_t kCellCount = 72'000;
   for (std::int64_t cell = 0; cell < kCellCount; ++cell) {
     writer.write_events({{cell, kStartNs + cell * kIndexIntervalNs + 5'000'000}});
   }

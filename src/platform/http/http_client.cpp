@@ -327,9 +327,9 @@ std::string escape_url_text(std::string_view text) {
 Result<std::unique_ptr<HttpClient>> HttpClient::create(const HttpCredentials& credentials,
                                                        std::size_t max_active_count,
                                                        std::size_t max_idle_connection_count) {
-  static const CURLcode kInitialization = ::curl_global_init(CURL_GLOBAL_DEFAULT);
-  if (kInitialization != CURLE_OK) {
-    return make_failure("cannot initialize libcurl: {}", ::curl_easy_strerror(kInitialization));
+  static const CURLcode initialization = ::curl_global_init(CURL_GLOBAL_DEFAULT);
+  if (initialization != CURLE_OK) {
+    return make_failure("cannot initialize libcurl: {}", ::curl_easy_strerror(initialization));
   }
   CURLEW_ASSIGN_OR_RETURN(LoadedCredentials loaded, load_credentials(credentials));
   return std::make_unique<CurlClient>(std::move(loaded), std::max<std::size_t>(max_active_count, 1),
@@ -339,12 +339,11 @@ Result<std::unique_ptr<HttpClient>> HttpClient::create(const HttpCredentials& cr
 std::vector<Result<HttpResponse>> HttpClient::run_requests(std::vector<HttpRequest> requests) {
   std::vector<Result<HttpResponse>> responses(requests.size());
   const auto latch = std::make_shared<std::latch>(static_cast<std::ptrdiff_t>(requests.size()));
-  for (std::size_t index = 0; index < requests.size(); ++index) {
-    start_request(std::move(requests[index]),
-                  [latch, &target = responses[index]](Result<HttpResponse> response) {
-                    target = std::move(response);
-                    latch->count_down();
-                  });
+  for (auto next = responses.begin(); HttpRequest & request : requests) {
+    start_request(std::move(request), [latch, &target = *next++](Result<HttpResponse> response) {
+      target = std::move(response);
+      latch->count_down();
+    });
   }
   latch->wait();
   return responses;
