@@ -29,9 +29,9 @@ MAX_RATIOS = {
         "storm, cold": 0.333,
         "storm, from a snapshot": 0.1,
         "storm-realistic-short, from a snapshot": 0.02,
-        # The next three restore the speed of release 0.4.0.
-        "audit, no violation": 0.333,
-        "audit, sawtooth": 0.333,
+        # The next three are the times of release 0.4.0 (journal/audit-speed.md).
+        "audit, no violation": 0.25,
+        "audit, sawtooth": 0.8,
         "convert_system_time": 0.625,
     }
 }
@@ -74,11 +74,12 @@ class Comparison:
         return run_program(program, *arguments, cwd=self.directory, timeout=TIMEOUT_SECONDS)
 
     def measure_cpu_seconds(self, program: Path, *arguments: object, message: str = "") -> float:
-        """Standard error must contain `message`. Exit code 1 with output is only a verdict."""
+        """One of the outputs must contain `message`. Exit code 1 with output is only a verdict."""
         before = resource.getrusage(resource.RUSAGE_CHILDREN)
         result = self.run_command(program, *arguments)
         after = resource.getrusage(resource.RUSAGE_CHILDREN)
-        if result.returncode not in (0, 1) or not result.stdout or message not in result.stderr:
+        has_message = message in result.stderr or message in result.stdout
+        if result.returncode not in (0, 1) or not result.stdout or not has_message:
             sys.exit(f"{program} exited with code {result.returncode}: {result.stderr}")
         return after.ru_utime + after.ru_stime - before.ru_utime - before.ru_stime
 
@@ -142,10 +143,15 @@ class Comparison:
         generator = self.old_programs / "history_generator"
         self.run_command(generator, "host", "--duration=720h").check_returncode()
         # The generated bound crosses 201 us in every second.
-        for name, tolerance in (("no violation", "1ms"), ("sawtooth", "201us")):
+        for name, tolerance, verdict in (
+            ("no violation", "1ms", "30d (100.000000%)\nOf which proved"),
+            ("sawtooth", "201us", "above_tolerance"),
+        ):
             arguments = ("audit", "--state-dir=host", f"--tolerance={tolerance}")
             measure_old, measure_new = (
-                partial(self.measure_cpu_seconds, programs / "curlewctl", *arguments)
+                partial(
+                    self.measure_cpu_seconds, programs / "curlewctl", *arguments, message=verdict
+                )
                 for programs in (self.old_programs, PROGRAM_DIRECTORY)
             )
             self.print_ratios("720 h, CPU s", measure_old, {f"audit, {name}": measure_new})

@@ -22,13 +22,17 @@ void write_text_table(AuditTable table, const TextSink& write_text) {
 template <typename Event>
 void write_event_table(std::string_view title, const AuditRow& header,
                        const SpillVector<Event>& events, const TextSink& write_text,
-                       const auto& make_row) {
+                       auto make_row) {
   constexpr std::size_t kMaxAlignedRowCount = 10'000;
   write_text(fmt::format("\n{}: {}\n", title, events.size()));
+  // The rows keep their memory from one part to the next.
+  std::vector<AuditRow> rows = {header};
   for (std::size_t index = 0; index < events.size(); index += kMaxAlignedRowCount) {
-    std::vector<AuditRow> rows = {header};
-    std::ranges::transform(events.read_elements(index, kMaxAlignedRowCount),
-                           std::back_inserter(rows), make_row);
+    const std::vector<Event> part = events.read_elements(index, kMaxAlignedRowCount);
+    rows.resize(1 + part.size());
+    for (std::size_t offset = 0; offset < part.size(); ++offset) {
+      rows[1 + offset] = make_row(part[offset]);
+    }
     write_text(format_table(rows));
   }
 }
@@ -39,6 +43,32 @@ AuditRow make_period_row(const Period& period, const AuditRow& details) {
   return row;
 }
 
+/// There can be a violation for each second, and most have the words of the previous one.
+class ViolationFormatter {
+ public:
+  /// The result is valid until the next call.
+  const AuditRow& operator()(const GradedPeriod& violation) {
+    if (row_.empty() || violation.grade != last_.grade || violation.limits != last_.limits ||
+        violation.causes != last_.causes) {
+      row_ = {"",
+              "",
+              std::string(get_name(violation.grade)),
+              "",
+              fmt::format("{}", fmt::join(list_names<ServiceLimit>(violation.limits), ", ")),
+              describe_failure(to_failed_period(violation))};
+      last_ = violation;
+    }
+    row_[0] = format_time(violation.period.begin);
+    row_[1] = format_duration(violation.period.get_duration());
+    row_[3] = format_max_bound(violation.max_bound);
+    return row_;
+  }
+
+ private:
+  GradedPeriod last_;
+  AuditRow row_;
+};
+
 }  // namespace
 
 void write_audit_text(const AuditReport& report, const TextSink& write_text) {
@@ -46,15 +76,9 @@ void write_audit_text(const AuditReport& report, const TextSink& write_text) {
   for (AuditTable& table : make_configuration_tables(report.host)) {
     write_text_table(std::move(table), write_text);
   }
-  write_event_table(
-      "Violations", {"Start", "Duration", "Kind", "Largest bound", "Reasons", "What happened"},
-      report.violations, write_text, [](const GradedPeriod& violation) {
-        return make_period_row(
-            violation.period,
-            {std::string(get_name(violation.grade)), format_max_bound(violation.max_bound),
-             fmt::format("{}", fmt::join(list_names<ServiceLimit>(violation.limits), ", ")),
-             describe_failure(to_failed_period(violation))});
-      });
+  write_event_table("Violations",
+                    {"Start", "Duration", "Kind", "Largest bound", "Reasons", "What happened"},
+                    report.violations, write_text, ViolationFormatter());
   write_text_table(make_refined_failure_table(std::array{&report.host}, 1), write_text);
   write_event_table("Gaps", {"Start", "Duration", "What happened"}, report.gaps, write_text,
                     [](const GradedPeriod& gap) {

@@ -7,7 +7,7 @@
 #include <utility>
 
 #include "audit/boot_id_text.h"
-#include "common/sorted_search.h"
+#include "client/sorted_search.h"
 
 namespace curlew {
 namespace {

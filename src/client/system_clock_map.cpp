@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "common/sorted_search.h"
+#include "client/sorted_search.h"
 
 namespace curlew {
 namespace {

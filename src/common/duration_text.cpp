@@ -1,5 +1,7 @@
 #include "common/duration_text.h"
 
+#include <fmt/compile.h>
+
 #include <algorithm>
 #include <array>
 #include <charconv>
@@ -88,7 +90,7 @@ std::string format_duration(Duration duration) {
     if (unit.nanoseconds <= kSecondNs) {
       // At most 11 significant digits remain, so the shortest decimal form is exact.
       const double number = static_cast<double>(remainder) / static_cast<double>(unit.nanoseconds);
-      return text + fmt::format("{}{}", number, unit.name);
+      return text + fmt::format(FMT_COMPILE("{}{}"), number, unit.name);
     }
     text += fmt::format("{}{}", remainder / unit.nanoseconds, unit.name);
     remainder %= unit.nanoseconds;

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <array>
-#include <cctype>
 #include <cerrno>
 #include <fstream>
 #include <system_error>
@@ -51,10 +50,6 @@ std::string_view trim_whitespace(std::string_view text) {
     return {};
   }
   return text.substr(first_index, text.find_last_not_of(kWhitespace) - first_index + 1);
-}
-
-bool is_control_character(char character) {
-  return std::iscntrl(static_cast<unsigned char>(character)) != 0;
 }
 
 std::string to_lower_case(std::string_view text) {

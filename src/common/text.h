@@ -25,7 +25,9 @@ namespace curlew {
 [[nodiscard]] std::string_view trim_whitespace(std::string_view text);
 
 /// Returns whether `character` is an ASCII control character.
-[[nodiscard]] bool is_control_character(char character);
+[[nodiscard]] constexpr bool is_control_character(char character) {
+  return static_cast<unsigned char>(character) < ' ' || character == '\x7f';
+}
 
 /// Converts ASCII letters only.
 [[nodiscard]] std::string to_lower_case(std::string_view text);

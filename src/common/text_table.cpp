@@ -1,7 +1,8 @@
 #include "common/text_table.h"
 
 #include <algorithm>
-#include <iterator>
+#include <span>
+
 #include "common/text.h"
 
 namespace curlew {
@@ -26,7 +27,10 @@ std::string format_table(const std::vector<std::vector<std::string>>& rows) {
   std::string text;
   for (const auto& row : rows) {
     for (std::size_t index = 0; index < row.size(); ++index) {
-      std::ranges::replace_copy_if(row[index], std::back_inserter(text), is_control_character, '?');
+      text += row[index];
+      for (char& character : std::span(text).last(row[index].size())) {
+        character = is_control_character(character) ? '?' : character;
+      }
       if (index + 1 < row.size()) {
         text.append(widths[index] - count_code_points(row[index]) + kColumnGap, ' ');
       }

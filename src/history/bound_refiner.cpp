@@ -7,7 +7,7 @@
 #include <utility>
 
 #include "client/segment_builder.h"
-#include "common/sorted_search.h"
+#include "client/sorted_search.h"
 #include "host/page_publisher.h"
 
 namespace curlew {

@@ -5,7 +5,7 @@
 #include <random>
 
 #include "audit/span_dater.h"
-#include "common/sorted_search.h"
+#include "client/sorted_search.h"
 #include "history/short_text.h"
 #include "history/time_step.h"
 
