@@ -40,7 +40,12 @@ Corrections select_corrections_us(std::span<const PathExcesses> paths, double ph
 }
 
 /// Multiplies `weights` by the likelihood of `path`, with `server_error_us` added to its noise.
-[[gnu::target_clones("avx2", "default")]] void multiply_likelihood(
+// The condition is that of CURLEW_SIMD_CLONES, whose header is in a higher layer.
+#if defined(__x86_64__) && !defined(__clang__) && !defined(__SANITIZE_THREAD__) && \
+    !defined(__SANITIZE_ADDRESS__)
+[[gnu::target_clones("avx2", "default")]]
+#endif
+void multiply_likelihood(
     const PathExcesses& path, double server_error_us, const Corrections& corrections_us,
     const Parameters& parameters, Weights& weights) {
   const auto [forward_us, reverse_us] = path.excesses_us;
