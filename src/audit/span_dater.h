@@ -36,7 +36,7 @@ inline constexpr Period kAllTime{UnixTime{Duration{-kMaxTimeNs}}, UnixTime{Durat
                                                               double offset_ns) {
   constexpr std::int64_t kMaxRegularOffsetNs = std::int64_t{1} << 56;
   if (static_cast<std::uint64_t>(time_ns) < kMaxTimeNs - kMaxRegularOffsetNs &&
-      std::abs(offset_ns) < kMaxRegularOffsetNs) [[likely]] {
+      std::abs(offset_ns) < static_cast<double>(kMaxRegularOffsetNs)) [[likely]] {
     return UnixTime{Duration{time_ns + static_cast<std::int64_t>(offset_ns)}};
   }
   return add_to_extreme_time(time_ns, offset_ns);

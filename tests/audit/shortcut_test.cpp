@@ -18,7 +18,8 @@ std::int64_t draw_magnitude(std::mt19937_64& random, int max_width) {
 }
 
 std::int64_t draw_signed_magnitude(std::mt19937_64& random, int max_width) {
-  return draw_magnitude(random, max_width) - draw_magnitude(random, max_width);
+  const std::int64_t magnitude = draw_magnitude(random, max_width);
+  return magnitude - draw_magnitude(random, max_width);
 }
 
 /// Returns a segment of a 1 GHz counter, whose time may be outside its limits.
