@@ -15,6 +15,10 @@ groups:
       - record: site_server:curlew_pollers:count
         expr: count by (site, server) (curlew_server_kind)
 
+      # Unlike the previous count, this one includes hosts with release 0.5.0 or earlier.
+      - record: site_server:curlew_paths:count
+        expr: count by (site, server) (curlew_server_disagrees)
+
       - record: site:curlew_rebooted_hosts:count
         expr: count by (site) (curlew_host_uptime_seconds < 600)
 
@@ -84,7 +88,7 @@ groups:
       - alert: CurlewIncident
         expr: |
           sum by (server) (site_server:curlew_faults:count{fault=~"wrong_time|outlier"})
-          > sum by (server) (site_server:curlew_pollers:count) / 2
+          > sum by (server) (site_server:curlew_pollers:count) / 2 > 1
           or sum by (server) (site_server:curlew_faults:count{fault="wrong_time"})
           and on (server) (
             site_server:curlew_faults:count{fault="wrong_time"}
@@ -120,6 +124,15 @@ groups:
             | sortByLabel "server" }}{{ if $index }}, {{ end }}{{ $path.Labels.server }}{{ end }},
             although others do.
 
+      - alert: CurlewIncident
+        expr: |
+          max by (site) (site_server:curlew_faults:count{fault="contradiction"})
+          >= site:curlew_incident_hosts:min
+        for: 15s
+        labels: {severity: warning, cause: contradiction}
+        annotations:
+          summary: "The servers' time has contradicted that of {{ $value }} hosts."
+
       # The second condition needs the label "site" on the targets.
       - alert: CurlewIncident
         expr: |
@@ -140,9 +153,20 @@ groups:
   #
   # "X and X offset D unless (not X during D)" requires that X has lasted for D on the same host.
   # "for" would instead join the brief episodes of different hosts.
+  #
+  # A selector takes about 10 us for each series that it matches, whatever its value. So a condition
+  # on every path is a label or a recorded series that only a faulty path has, and must hold at four
+  # instants.
   - name: curlew-fleet
     interval: 5s
     rules:
+      - record: path:curlew_disagreement:active
+        expr: curlew_server_disagrees == 1
+
+      - record: path:curlew_longer_route:seconds
+        expr: |
+          curlew_server_route_excess_seconds > ignoring (server) group_left curlew_tolerance_seconds
+
       - alert: CurlewUnsynchronized
         expr: |
           count by (site) (
@@ -179,8 +203,9 @@ groups:
         expr: |
           count by (server, site) (
             curlew_server_verdict{verdict="silent"}
-            and curlew_server_verdict offset 15s
-            unless ignoring (verdict) last_over_time(curlew_server_verdict{verdict!="silent"}[15s]))
+            and curlew_server_verdict{verdict="silent"} offset 5s
+            and curlew_server_verdict{verdict="silent"} offset 10s
+            and curlew_server_verdict{verdict="silent"} offset 15s)
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.server }} does not answer {{ $value }} hosts."}
 
@@ -190,12 +215,16 @@ groups:
           count by (server, site) (
             curlew_server_verdict{verdict=~"falseticker|self_contradictory|outlier"}
             and ignoring (verdict)
-              curlew_server_verdict{verdict=~"falseticker|self_contradictory|outlier"} offset 15s
-            unless ignoring (verdict) last_over_time(curlew_server_verdict{verdict="accepted"}[15s]))
+              curlew_server_verdict{verdict=~"falseticker|self_contradictory|outlier"} offset 5s
+            and ignoring (verdict)
+              curlew_server_verdict{verdict=~"falseticker|self_contradictory|outlier"} offset 10s
+            and ignoring (verdict)
+              curlew_server_verdict{verdict=~"falseticker|self_contradictory|outlier"} offset 15s)
           or count by (server, site) (
-            curlew_server_disagrees == 1 and curlew_server_disagrees offset 15s == 1
-            unless min_over_time(curlew_server_disagrees[15s]) == 0)
-          > count by (server, site) (curlew_server_disagrees) / 2 > 1
+            path:curlew_disagreement:active and path:curlew_disagreement:active offset 5s
+            and path:curlew_disagreement:active offset 10s
+            and path:curlew_disagreement:active offset 15s)
+          > site_server:curlew_paths:count / 2 > 1
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.server }} gives {{ $value }} hosts a wrong time. They outvote it."
@@ -204,8 +233,9 @@ groups:
         expr: |
           count by (server, site, verdict) (
             curlew_server_verdict{verdict!~"accepted|silent|falseticker|self_contradictory|outlier"}
-            and curlew_server_verdict offset 15s
-            unless ignoring (verdict) last_over_time(curlew_server_verdict{verdict="accepted"}[15s]))
+            and ignoring (verdict) curlew_server_verdict{verdict!="accepted"} offset 5s
+            and ignoring (verdict) curlew_server_verdict{verdict!="accepted"} offset 10s
+            and curlew_server_verdict{verdict!="accepted"} offset 15s)
         labels: {severity: warning}
         annotations:
           summary: >-
@@ -216,7 +246,8 @@ groups:
       - alert: CurlewServerDuplicate
         expr: |
           count by (site) (
-            curlew_alarm{kind="duplicate_server"} == 1 and curlew_alarm offset 15s == 1
+            curlew_alarm{kind="duplicate_server"} == 1
+            and curlew_alarm{kind="duplicate_server"} offset 15s == 1
             unless min_over_time(curlew_alarm{kind="duplicate_server"}[15s]) == 0)
         labels: {severity: warning}
         annotations:
@@ -227,18 +258,19 @@ groups:
       - alert: CurlewRouteLonger
         expr: |
           count by (server, site) (
-            curlew_server_route_excess_seconds > ignoring (server) group_left
-              curlew_tolerance_seconds
-            and curlew_server_route_excess_seconds offset 15s > ignoring (server) group_left
-              curlew_tolerance_seconds
-            unless min_over_time(curlew_server_route_excess_seconds[15s])
-              <= ignoring (server) group_left curlew_tolerance_seconds)
+            path:curlew_longer_route:seconds and path:curlew_longer_route:seconds offset 5s
+            and path:curlew_longer_route:seconds offset 10s
+            and path:curlew_longer_route:seconds offset 15s)
         labels: {severity: warning}
         annotations:
           summary: >-
             The route from {{ $value }} hosts to {{ $labels.server }} is longer than before or than
             declared, by more than their tolerance.
 
+  # These conditions need not last, so one evaluation for each scrape is enough.
+  - name: curlew-events
+    interval: 15s
+    rules:
       - alert: CurlewDeclarationDisproved
         expr: count by (server, site) (curlew_server_declaration_disproved == 1)
         labels: {severity: warning}

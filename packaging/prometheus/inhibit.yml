@@ -10,5 +10,14 @@ inhibit_rules:
     equal: [site]
 
   - source_matchers: [alertname = CurlewIncident, cause =~ "cut_site|unreachable_server"]
-    target_matchers: [alertname =~ "Curlew(ServerUnreachable|Holdover|BoundWide|ExporterDown)"]
+    target_matchers: [alertname =~ "Curlew(ServerUnreachable|Holdover|BoundWide)"]
+    equal: [site]
+
+  - source_matchers: [alertname = CurlewIncident, cause = cut_site]
+    target_matchers: [alertname = CurlewExporterDown]
+    equal: [site]
+
+  # The outvoted server may be the honest one.
+  - source_matchers: [alertname = CurlewIncident, cause = contradiction]
+    target_matchers: [alertname = CurlewServerWrong]
     equal: [site]

@@ -30,6 +30,8 @@ struct HostEpisode {
   /// When it is part of an observation, and the observation that decides its incident.
   Period visible_period;
   UnixTime observation_time;
+  /// Whether the host was unsynchronized at any time of a fault.
+  bool has_lost_time = false;
 };
 
 /// Returns the roundest binary time in the middle half of `period`, which similar periods share.
@@ -42,12 +44,36 @@ UnixTime select_observation_time(const Period& period) {
   return std::max(UnixTime{Duration{static_cast<std::int64_t>(last & ~(step - 1))}}, period.begin);
 }
 
+/// While one delay replaces another, a host may briefly find no direction.
+bool is_delay_transition(const AuditedHost& host, const FaultPeriod& fault) {
+  const Period surroundings{fault.period.begin - kMaxVerdictDelay,
+                            fault.period.end + kMaxVerdictDelay};
+  return is_delay(fault.kind) && fault.direction == PathDirection::kUnknown &&
+         fault.period.get_duration() < kMaxOnsetSpread &&
+         std::ranges::any_of(host.fault_periods, [&](const FaultPeriod& other) {
+           return other.server_index == fault.server_index &&
+                  other.direction != PathDirection::kUnknown &&
+                  other.period.end > fault.period.end &&
+                  !other.period.intersect_with(surroundings).is_empty();
+         });
+}
+
+bool has_unsynchronized_part(const AuditedHost& host, const Period& period) {
+  return std::ranges::any_of(host.failed_periods, [&period](const FailedPeriod& failed) {
+    return failed.grades[static_cast<std::size_t>(Grade::kUnsynchronized)] &&
+           !failed.period.intersect_with(period).is_empty();
+  });
+}
+
 std::vector<HostEpisode> list_episodes(std::span<const AuditedHost> hosts) {
   std::vector<HostEpisode> episodes;
   for (std::size_t index = 0; index < hosts.size(); ++index) {
     for (const FaultPeriod& fault : hosts[index].fault_periods) {
-      episodes.push_back(
-          {index, &fault, fault.period, fault.period, select_observation_time(fault.period)});
+      if (!is_delay_transition(hosts[index], fault)) {
+        episodes.push_back({index, &fault, fault.period, fault.period,
+                            select_observation_time(fault.period),
+                            has_unsynchronized_part(hosts[index], fault.period)});
+      }
     }
     for (const Period& reboot : hosts[index].reboot_periods) {
       const Period visible{reboot.end - kMaxBootSpread, reboot.end + kMaxBootSpread};
@@ -91,6 +117,7 @@ class HistoryObserver {
         Period& period = periods.try_emplace(server.name, server.period).first->second;
         period = period.extend_over(server.period);
       }
+      server_counts_.push_back(periods.size());
       for (const auto& [name, period] : periods) {
         add_change(counts.poller_counts[name], period, 1);
         for (const Period& reboot : host.reboot_periods) {
@@ -128,14 +155,27 @@ class HistoryObserver {
       observation_.host_faults.push_back(
           {episode->host_index, HostFaultKind::kRebooted, episode->period.end});
     }
+    add_unsynchronized_hosts();
     return observation_;
   }
 
-  /// One for each fault of the last observation.
+  /// One for each path fault and reboot of the last observation.
   std::vector<const HostEpisode*> path_episodes;
   std::vector<const HostEpisode*> host_episodes;
 
  private:
+  /// A host loses its time only after a holdover, and failed periods are joined. So it counts as
+  /// unsynchronized throughout those faults that affect enough servers to be the reason.
+  void add_unsynchronized_hosts() {
+    std::vector<std::size_t> fault_counts(hosts_.size());
+    for (const HostEpisode* episode : path_episodes) {
+      if (const std::size_t index = episode->host_index;
+          episode->has_lost_time && ++fault_counts[index] == (server_counts_[index] + 1) / 2) {
+        observation_.host_faults.push_back({index, HostFaultKind::kUnsynchronized});
+      }
+    }
+  }
+
   void add_change(std::size_t& count, const Period& period, int change) {
     if (!period.is_empty()) {
       changes_.insert({period.begin, {&count, change}});
@@ -145,6 +185,8 @@ class HistoryObserver {
 
   std::span<const AuditedHost> hosts_;
   const std::vector<HostEpisode>& episodes_;
+  /// By host.
+  std::vector<std::size_t> server_counts_;
   std::size_t next_index_ = 0;
   FleetObservation observation_;
   /// The pending changes of the poller counts.
@@ -152,68 +194,152 @@ class HistoryObserver {
 };
 
 struct EpisodeGroup {
+  /// Its diagnosis is from the observation with the most evidence, which was `evidence_count`.
   AuditIncident incident;
+  std::size_t evidence_count = 0;
   std::vector<const HostEpisode*> episodes;
   Period visible_period;
+
+  void add_episode(const HostEpisode* episode) {
+    const bool is_first = episodes.empty();
+    incident.period = is_first ? episode->period : incident.period.extend_over(episode->period);
+    visible_period =
+        is_first ? episode->visible_period : visible_period.extend_over(episode->visible_period);
+    episodes.push_back(episode);
+  }
 };
 
-/// Two observations can decide episodes of one incident.
-void add_group(EpisodeGroup group, std::vector<EpisodeGroup>& groups) {
-  const AuditIncident& added = group.incident;
-  const auto same = std::ranges::find_if(groups, [&](const EpisodeGroup& other) {
-    const AuditIncident& known = other.incident;
-    const auto [smaller, larger] = std::minmax(known.delay_increase, added.delay_increase);
-    return known.cause == added.cause &&
-           !other.visible_period.intersect_with(group.visible_period).is_empty() &&
-           (known.cause == IncidentCause::kMassReboot ||
-            (known.direction == added.direction && known.sites == added.sites &&
-             known.servers == added.servers &&
-             (known.cause != IncidentCause::kDetour || larger - smaller <= smaller / 2)));
-  });
-  if (same == groups.end()) {
-    groups.push_back(std::move(group));
-    return;
+/// Joins the incidents of successive observations. Each episode is in at most one group.
+class EpisodeGrouper {
+ public:
+  explicit EpisodeGrouper(const std::vector<HostEpisode>& episodes)
+      : episodes_(episodes), states_(episodes.size()) {}
+
+  /// `incident` was observed at `time`.
+  void add_incident(const IncidentDiagnosis& incident,
+                    const std::vector<const HostEpisode*>& evidence, UnixTime time) {
+    EpisodeGroup added{{incident}};
+    for (const HostEpisode* episode : evidence) {
+      if (episode->observation_time == time) {
+        added.add_episode(episode);
+        get_state(episode).is_grouped = true;
+      }
+    }
+    std::size_t index = find_continued_group(incident, evidence);
+    if (index == groups_.size()) {
+      if (added.episodes.empty()) {
+        return;
+      }
+      index = find_equal_group(added);
+      groups_.resize(std::max(groups_.size(), index + 1));
+    }
+    EpisodeGroup& group = groups_[index];
+    std::vector<std::string> sites = group.incident.sites;
+    if (evidence.size() > group.evidence_count) {
+      static_cast<IncidentDiagnosis&>(group.incident) = incident;
+      group.evidence_count = evidence.size();
+    }
+    append_values(sites, incident.sites);
+    sort_and_deduplicate(sites);
+    group.incident.sites = std::move(sites);
+    for (const HostEpisode* episode : added.episodes) {
+      group.add_episode(episode);
+    }
+    for (const HostEpisode* episode : evidence) {
+      get_state(episode).last_group_index = index;
+    }
   }
-  same->incident.period = same->incident.period.extend_over(added.period);
-  same->visible_period = same->visible_period.extend_over(group.visible_period);
-  append_values(same->incident.sites, added.sites);
-  sort_and_deduplicate(same->incident.sites);
-  append_values(same->episodes, group.episodes);
-}
+
+  /// Returns the groups by their start.
+  std::vector<EpisodeGroup> take_groups() {
+    // A fault that outlasts those of the other hosts is isolated at its own observation.
+    for (const HostEpisode& episode : episodes_) {
+      if (const EpisodeState& state = get_state(&episode);
+          !state.is_grouped && state.last_group_index) {
+        EpisodeGroup& group = groups_[*state.last_group_index];
+        if (group.incident.period.begin - episode.period.begin <= kMaxOnsetSpread) {
+          group.add_episode(&episode);
+        }
+      }
+    }
+    std::ranges::stable_sort(groups_, {},
+                             [](const EpisodeGroup& group) { return group.incident.period.begin; });
+    return std::move(groups_);
+  }
+
+ private:
+  struct EpisodeState {
+    bool is_grouped = false;
+    /// The last group in whose evidence it was.
+    std::optional<std::size_t> last_group_index;
+  };
+
+  EpisodeState& get_state(const HostEpisode* episode) {
+    return states_[episode - episodes_.data()];
+  }
+
+  /// Returns the index of a group with the same cause that shares most of the smaller evidence, or
+  /// the number of groups.
+  std::size_t find_continued_group(const IncidentDiagnosis& incident,
+                                   const std::vector<const HostEpisode*>& evidence) {
+    std::map<std::size_t, std::size_t> shared_counts;
+    for (const HostEpisode* episode : evidence) {
+      if (const std::optional<std::size_t> index = get_state(episode).last_group_index) {
+        ++shared_counts[*index];
+      }
+    }
+    for (const auto& [index, shared_count] : shared_counts) {
+      if (const EpisodeGroup& group = groups_[index];
+          group.incident.cause == incident.cause &&
+          group.incident.is_mutual == incident.is_mutual &&
+          2 * shared_count > std::min(evidence.size(), group.evidence_count)) {
+        return index;
+      }
+    }
+    return groups_.size();
+  }
+
+  /// Returns the index of an overlapping group with the same diagnosis, or the number of groups.
+  [[nodiscard]] std::size_t find_equal_group(const EpisodeGroup& group) const {
+    const AuditIncident& added = group.incident;
+    const auto same = std::ranges::find_if(groups_, [&](const EpisodeGroup& other) {
+      const AuditIncident& known = other.incident;
+      const auto [smaller, larger] = std::minmax(known.delay_increase, added.delay_increase);
+      return known.cause == added.cause &&
+             !other.visible_period.intersect_with(group.visible_period).is_empty() &&
+             (known.cause == IncidentCause::kMassReboot ||
+              (known.direction == added.direction && known.sites == added.sites &&
+               known.servers == added.servers &&
+               (known.cause != IncidentCause::kDetour || larger - smaller <= smaller / 2)));
+    });
+    return same - groups_.begin();
+  }
+
+  const std::vector<HostEpisode>& episodes_;
+  std::vector<EpisodeState> states_;
+  std::vector<EpisodeGroup> groups_;
+};
 
 std::vector<EpisodeGroup> group_episodes(std::span<const AuditedHost> hosts,
                                          const std::vector<HostEpisode>& episodes) {
-  std::vector<EpisodeGroup> groups;
+  EpisodeGrouper grouper(episodes);
   HistoryObserver observer(hosts, episodes);
   for (const UnixTime time : list_observation_times(episodes)) {
     for (const Incident& incident : group_incidents(observer.observe_fleet(time)).incidents) {
-      EpisodeGroup group{{incident}};
-      const auto add_episode = [&](const HostEpisode* episode) {
-        if (episode->observation_time != time) {
-          return;
-        }
-        if (group.episodes.empty()) {
-          group.incident.period = episode->period;
-          group.visible_period = episode->visible_period;
-        }
-        group.incident.period = group.incident.period.extend_over(episode->period);
-        group.visible_period = group.visible_period.extend_over(episode->visible_period);
-        group.episodes.push_back(episode);
-      };
+      if (incident.cause == IncidentCause::kUnsynchronized) {
+        continue;
+      }
+      std::vector<const HostEpisode*> evidence;
       for (const std::size_t index : incident.path_fault_indexes) {
-        add_episode(observer.path_episodes[index]);
+        evidence.push_back(observer.path_episodes[index]);
       }
       for (const std::size_t index : incident.host_fault_indexes) {
-        add_episode(observer.host_episodes[index]);
+        evidence.push_back(observer.host_episodes[index]);
       }
-      if (!group.episodes.empty()) {
-        add_group(std::move(group), groups);
-      }
+      grouper.add_incident(incident, evidence, time);
     }
   }
-  std::ranges::stable_sort(groups, {},
-                           [](const EpisodeGroup& group) { return group.incident.period.begin; });
-  return groups;
+  return grouper.take_groups();
 }
 
 }  // namespace

@@ -25,6 +25,9 @@ void ServerTracker::add_block(const HistoryBlock& block, const Period& period) {
         status + 1 == block.statuses.end() ? block.end_counter : status[1].counter;
     status_periods_.push_back(
         {dater_.estimate_time(status->counter), dater_.estimate_time(end_counter)});
+    if (status->limit == ServiceLimit::kContradiction) [[unlikely]] {
+      add_contradiction(status_periods_.back());
+    }
   }
   server_indexes_.resize(block.servers.size());
   const bool may_have_rejection =
@@ -51,7 +54,7 @@ void ServerTracker::finish_report() {
     server.rejected_duration +=
         std::min(rejection.period.get_duration(), max_duration - server.rejected_duration);
     if (const std::optional<PathFaultKind> kind = find_fault_kind(rejection.verdict)) {
-      add_fault_period({rejection.period, rejection.server_index, *kind});
+      add_verdict_fault({rejection.period, rejection.server_index, *kind});
     }
   });
   for (const auto& [key, fault] : open_faults_) {
@@ -113,12 +116,33 @@ void ServerTracker::add_delay_faults(const HistoryBlock& block, const Period& pe
   for (std::size_t index = 0; index < block.servers.size(); ++index) {
     for (const PathFault& fault : block.servers[index].delay_faults) {
       const UnixTime begin = dater_.estimate_time(block.end_counter) - fault.age;
+      if (fault.kind == PathFaultKind::kContradiction) {
+        add_contradiction({begin, begin});
+      }
       const Period part = requested_period_.intersect_with({begin, period.end});
       if (!part.is_empty()) {
         add_fault_period(
             {part, server_indexes_[index], fault.kind, fault.direction, fault.delay_increase});
       }
     }
+  }
+}
+
+void ServerTracker::add_contradiction(const Period& period) {
+  disputed_periods_.add_period({period.begin, period.end + kMaxContradictionVerdictDelay});
+}
+
+/// As in the daemon's status, the verdicts of a host that acquires time again show no fault, and
+/// a server that it outvotes then may be the honest one.
+void ServerTracker::add_verdict_fault(FaultPeriod fault) {
+  if (disputed_periods_.contains(fault.period.begin)) {
+    if (fault.kind != PathFaultKind::kSilence) {
+      return;
+    }
+    fault.period.begin = disputed_periods_.find_next_period(fault.period.begin)->end;
+  }
+  if (!fault.period.is_empty()) {
+    add_fault_period(fault);
   }
 }
 

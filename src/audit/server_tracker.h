@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "audit/audit_report.h"
+#include "audit/period_set.h"
 #include "audit/span_dater.h"
 
 namespace curlew {
@@ -30,6 +31,8 @@ class ServerTracker {
   /// `block_index` and `server_index` are one server's indexes in `block` and in the report.
   void add_rejections(const HistoryBlock& block, std::size_t block_index, std::size_t server_index);
   void add_delay_faults(const HistoryBlock& block, const Period& period);
+  void add_contradiction(const Period& period);
+  void add_verdict_fault(FaultPeriod fault);
   /// Joins `fault` to the server's previous one of its kind and direction, if they touch.
   void add_fault_period(const FaultPeriod& fault);
   void close_fault_period(const FaultPeriod& fault);
@@ -45,6 +48,8 @@ class ServerTracker {
   std::map<std::size_t, ServerRejection> open_rejections_;
   /// By server index, kind and direction. Congestion counts as a detour.
   std::map<std::tuple<std::size_t, PathFaultKind, PathDirection>, FaultPeriod> open_faults_;
+  /// The contradictions, and the time in which the verdicts that follow from them begin.
+  PeriodSet disputed_periods_;
 };
 
 }  // namespace curlew

@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kMinSilenceAge = std::chrono::seconds{10};
 /// A lying server chooses its round trip freely.
 constexpr Duration kMaxMonitoredRoundTrip = std::chrono::minutes{2};
+/// A contradiction stays a fault for this long, and while a server remains outvoted after it.
+constexpr Duration kContradictionVisibility = std::chrono::minutes{10};
 
 }  // namespace
 
@@ -70,6 +72,34 @@ void PathMonitor::update_faults(DaemonStatus& status, Duration threshold, Counte
         kind && (!is_silent || age >= kMinSilenceAge)) {
       link.faults.push_back({.kind = *kind, .age = age});
     }
+  }
+  add_contradiction_faults(status, now);
+}
+
+void PathMonitor::add_contradiction_faults(DaemonStatus& status, CounterTime now) {
+  // The first count is that of earlier daemons.
+  const std::uint64_t count = status.host.contradiction_count;
+  if (std::exchange(contradiction_count_, count).value_or(count) != count ||
+      status.host.limit == ServiceLimit::kContradiction) {
+    contradiction_begin_ = contradiction_begin_.value_or(now);
+    contradiction_end_ = now;
+  }
+  const auto is_disputed = [this](const Path& path) {
+    return path.verdict_kind && path.verdict_kind != PathFaultKind::kSilence &&
+           path.verdict_begin - contradiction_end_ <= kMaxContradictionVerdictDelay;
+  };
+  if (!contradiction_begin_ || (now - contradiction_end_ > kContradictionVisibility &&
+                                std::ranges::none_of(paths_, is_disputed))) {
+    contradiction_begin_.reset();
+    return;
+  }
+  for (std::size_t index = 0; index < paths_.size(); ++index) {
+    std::vector<PathFault>& faults = status.links[index].faults;
+    if (is_disputed(paths_[index])) {
+      faults.pop_back();
+    }
+    faults.push_back({.kind = PathFaultKind::kContradiction,
+                      .age = std::max(now - *contradiction_begin_, Duration{})});
   }
 }
 

@@ -40,6 +40,9 @@ class PathMonitor {
   /// Returns how far the counter has run ahead of true time since the first update.
   [[nodiscard]] double get_counter_gain_us(CounterTime counter) const;
 
+  /// Adds a recent contradiction to the faults, in place of the verdicts that followed from it.
+  void add_contradiction_faults(DaemonStatus& status, CounterTime now);
+
   CounterScale scale_;
   /// The rate of `scale_` relative to the page.
   Rate nominal_offset_;
@@ -48,6 +51,11 @@ class PathMonitor {
   Rate rate_;
   CounterTime update_counter_;
   double counter_gain_us_ = 0;
+  /// Of the last update.
+  std::optional<std::uint64_t> contradiction_count_;
+  /// From the first contradiction that is still a fault, to the end of the last one.
+  std::optional<CounterTime> contradiction_begin_;
+  CounterTime contradiction_end_;
 };
 
 }  // namespace curlew

@@ -8,6 +8,9 @@
 namespace curlew {
 namespace {
 
+/// Prometheus repeats a series for 5 minutes after its scrapes or remote writes have stopped.
+constexpr Duration kMaxScrapeAge = std::chrono::minutes{2};
+
 /// Keeps a forged value within the range of a Duration or a count.
 double limit_value(double value) { return std::isnan(value) ? 0 : std::clamp(value, 0.0, 1e9); }
 
@@ -23,8 +26,19 @@ class ObservationBuilder {
  public:
   explicit ObservationBuilder(UnixTime time) : observation_{time} {}
 
+  /// Precedes add_sample().
+  void add_scrape_age(const FleetSample& sample) {
+    const Duration age = round_to_duration(1e9 * limit_value(sample.value));
+    Duration& min_age = scrape_ages_.try_emplace(sample.labels.instance, age).first->second;
+    min_age = std::min(min_age, age);
+  }
+
   void add_sample(const FleetSample& sample) {
     const FleetLabels& labels = sample.labels;
+    if (sample.metric != FleetMetric::kScrapeAge &&
+        get_scrape_age(labels.instance) > kMaxScrapeAge) {
+      return;
+    }
     const auto count = static_cast<std::size_t>(limit_value(sample.value));
     switch (sample.metric) {
       case FleetMetric::kHostCount:
@@ -52,7 +66,9 @@ class ObservationBuilder {
         }
         break;
       case FleetMetric::kScrapeAge:
-        scrape_ages_[labels.instance] = round_to_duration(1e9 * limit_value(sample.value));
+        if (sample.value > to_seconds(kMaxScrapeAge)) {
+          add_stale_host(labels);
+        }
         break;
       case FleetMetric::kDaemonDown:
         add_host_fault(labels, HostFaultKind::kDaemonDown);
@@ -68,9 +84,16 @@ class ObservationBuilder {
   }
 
   FleetObservation take_observation() {
+    for (const auto& [site, stale_count] : stale_counts_) {
+      SiteCounts& counts = observation_.sites[site];
+      counts.host_count -= std::min(counts.host_count, stale_count);
+      for (auto& [server, poller_count] : counts.poller_counts) {
+        poller_count -= std::min(poller_count, stale_count);
+      }
+    }
     for (ObservedHostFault& fault : observation_.host_faults) {
       if (fault.kind == HostFaultKind::kRebooted) {
-        *fault.begin -= get_scrape_age(fault.host_index);
+        *fault.begin -= get_scrape_age(observation_.hosts[fault.host_index].name);
       }
       if (const auto time = last_report_times_.find(fault.host_index);
           time != last_report_times_.end() && !fault.begin) {
@@ -86,7 +109,7 @@ class ObservationBuilder {
              (is_delay(fault.kind) && fault.delay_increase == Duration::zero());
     });
     for (ObservedPathFault& fault : observation_.path_faults) {
-      fault.begin -= get_scrape_age(fault.host_index);
+      fault.begin -= get_scrape_age(observation_.hosts[fault.host_index].name);
     }
     return std::move(observation_);
   }
@@ -96,9 +119,17 @@ class ObservationBuilder {
     return observation_.time - round_to_duration(1e9 * limit_value(age_s));
   }
 
-  [[nodiscard]] Duration get_scrape_age(std::size_t host_index) const {
-    const auto age = scrape_ages_.find(observation_.hosts[host_index].name);
+  [[nodiscard]] Duration get_scrape_age(std::string_view instance) const {
+    const auto age = instance.empty() ? scrape_ages_.end() : scrape_ages_.find(instance);
     return age == scrape_ages_.end() ? Duration{} : age->second;
+  }
+
+  /// The counts of its site include the host. It may have a newer series with other labels.
+  void add_stale_host(const FleetLabels& labels) {
+    ++stale_counts_[labels.site];
+    if (const Duration age = get_scrape_age(labels.instance); age > kMaxScrapeAge) {
+      add_host_fault(labels, HostFaultKind::kUnreachable).begin = observation_.time - age;
+    }
   }
 
   std::size_t find_host(const FleetLabels& labels) {
@@ -152,6 +183,8 @@ class ObservationBuilder {
   std::map<std::tuple<std::size_t, std::string_view, PathFaultKind, PathDirection>, std::size_t>
       path_fault_indexes_;
   std::map<std::size_t, UnixTime> last_report_times_;
+  /// By site.
+  std::map<std::string, std::size_t> stale_counts_;
 };
 
 }  // namespace
@@ -172,6 +205,11 @@ void FleetLabels::set_label(std::string_view name, std::string value) {
 
 FleetObservation make_observation(std::span<const FleetSample> samples, UnixTime time) {
   ObservationBuilder builder(time);
+  for (const FleetSample& sample : samples) {
+    if (sample.metric == FleetMetric::kScrapeAge) {
+      builder.add_scrape_age(sample);
+    }
+  }
   for (const FleetSample& sample : samples) {
     builder.add_sample(sample);
   }

@@ -60,7 +60,8 @@ enum class ErrorDetail : std::uint8_t { kText, kType };
                                                                     FleetMetric metric,
                                                                     ErrorDetail error_detail);
 
-/// The ages in `samples` are as of `time`, or of their scrape.
+/// The ages in `samples` are as of `time`, or of their scrape. A host whose last scrape is over 2
+/// minutes old is unreachable, and its other samples are ignored.
 [[nodiscard]] FleetObservation make_observation(std::span<const FleetSample> samples,
                                                 UnixTime time);
 

@@ -18,11 +18,16 @@ struct IncidentCauseText {
 };
 
 constexpr auto kIncidentCauseTexts = std::to_array<IncidentCauseText>({
+    {"contradiction",
+     "more wrong servers than the hosts tolerate, a false declaration, or a jump of the hosts' "
+     "counters"},
     {"cut_site", "a failed connection of the site"},
     {"detour", "a longer route, or a queue that stays full"},
-    {"congestion", "a queue in the network or at the server"},
+    {"congestion",
+     "a queue in the network or at the server, or a route that changes every few seconds"},
     {"wrong_server", "a wrong clock of the server"},
-    {"dead_server", "a server that is down, disconnected or without time"},
+    {"dead_server",
+     "a server that is down, disconnected or without time, or that refuses requests"},
     {"unreachable_server", "a failed route or a filter between these hosts and the server"},
     {"mass_reboot", "a loss of power, or a reboot of many machines"},
     {"hosts_down", "machines that are off, or exporters that are stopped or unreachable"},
@@ -91,6 +96,8 @@ std::string describe_incident(const IncidentDiagnosis& diagnosis) {
   const bool is_plural = diagnosis.servers.size() > 1;
   const std::string hosts = "hosts" + format_sites(" of ", diagnosis.sites);
   switch (diagnosis.cause) {
+    case IncidentCause::kContradiction:
+      return hosts + " have found their servers' time to contradict their own";
     case IncidentCause::kCutSite:
       return describe_cut(diagnosis, servers);
     case IncidentCause::kDetour:
@@ -119,6 +126,9 @@ std::string explain_incident(const IncidentDiagnosis& diagnosis) {
   std::string text = fmt::format("The cause is {}.", get_meaning(diagnosis.cause));
   for (const IncidentCause cause : diagnosis.alternatives) {
     text += fmt::format(" The evidence also fits {}.", get_meaning(cause));
+  }
+  if (diagnosis.cause == IncidentCause::kContradiction) {
+    text += " The hosts follow the majority of their servers, which may be wrong.";
   }
   if (diagnosis.is_mutual) {
     text += " Nothing shows on which side it is.";

@@ -14,6 +14,7 @@ namespace curlew {
 /// The causes of `curlewctl fleet`, of the fleet audit and of the alert CurlewIncident, in the
 /// order in which reports list them.
 enum class IncidentCause : std::uint8_t {
+  kContradiction,
   kCutSite,
   kDetour,
   kCongestion,
@@ -25,7 +26,7 @@ enum class IncidentCause : std::uint8_t {
   kDaemonDown,
   kUnsynchronized,  ///< No other incident explains why these hosts have no time.
 };
-inline constexpr std::size_t kIncidentCauseCount = 10;
+inline constexpr std::size_t kIncidentCauseCount = 11;
 
 /// Returns a snake_case identifier, such as "cut_site".
 [[nodiscard]] std::string_view get_name(IncidentCause cause);

@@ -33,6 +33,31 @@ std::size_t count_site_hosts(const FleetObservation& observation, const Incident
   return count;
 }
 
+std::size_t count_fleet_pollers(const FleetObservation& observation, const std::string& server) {
+  std::size_t count = 0;
+  for (const auto& [site, counts] : observation.sites) {
+    count += get_poller_count(observation, site, server);
+  }
+  return count;
+}
+
+std::vector<Incident> propose_contradictions(const FleetObservation& observation) {
+  std::map<std::string_view, Incident> incidents_by_site;
+  for (std::size_t index = 0; index < observation.path_faults.size(); ++index) {
+    if (const ObservedPathFault& fault = observation.path_faults[index];
+        fault.kind == PathFaultKind::kContradiction) {
+      incidents_by_site[observation.hosts[fault.host_index].site].path_fault_indexes.push_back(
+          index);
+    }
+  }
+  std::vector<Incident> incidents;
+  for (auto& [site, incident] : incidents_by_site) {
+    incident.cause = kContradiction;
+    incidents.push_back(std::move(incident));
+  }
+  return incidents;
+}
+
 /// An asymmetric path makes an outlier too, so it takes most of the server's clients.
 std::vector<Incident> propose_wrong_servers(const FleetObservation& observation) {
   std::set<std::pair<std::size_t, std::string_view>> delayed_paths;
@@ -57,10 +82,7 @@ std::vector<Incident> propose_wrong_servers(const FleetObservation& observation)
   }
   std::vector<Incident> incidents;
   for (const auto& [server, witnesses] : witnesses_by_server) {
-    std::size_t poller_count = 0;
-    for (const auto& [site, counts] : observation.sites) {
-      poller_count += get_poller_count(observation, site, server);
-    }
+    const std::size_t poller_count = count_fleet_pollers(observation, server);
     Incident incident{{kWrongServer}};
     incident.path_fault_indexes = witnesses.proof_indexes;
     if (2 * (witnesses.proof_indexes.size() + witnesses.outlier_indexes.size()) > poller_count) {
@@ -155,13 +177,16 @@ void join_incidents(const FleetObservation& observation, std::vector<Incident>& 
 
 /// Returns whether the evidence is more than the noise of a few paths: that of two hosts and 1% of
 /// the sites' hosts, or 25% for a small delay, or of all of them, or of a host without time.
+/// Most of its clients also convict a server that few hosts poll.
 bool is_significant(const FleetObservation& observation, const Incident& incident,
                     const std::vector<bool>& is_unsynchronized) {
   const std::size_t count = incident.host_indexes.size();
   const std::size_t site_host_count = count_site_hosts(observation, incident);
   const bool is_small_delay =
       is_delay_incident(incident) && incident.delay_increase < kMaxRoutineDelay;
-  return !incident.host_fault_indexes.empty() || incident.cause == kDeadServer ||
+  const bool is_convicted = incident.cause == kWrongServer && count > 1 &&
+                            2 * count > count_fleet_pollers(observation, incident.servers.front());
+  return is_convicted || !incident.host_fault_indexes.empty() || incident.cause == kDeadServer ||
          incident.cause == kCutSite || count >= site_host_count ||
          (count > 1 && (is_small_delay ? 4 : 100) * count >= site_host_count) ||
          std::ranges::any_of(incident.host_indexes,
@@ -249,6 +274,21 @@ void weigh_alternatives(const FleetObservation& observation, Incident& incident)
   }
 }
 
+/// Hosts may follow a wrong majority that gives only other hosts a contradiction. That of a few
+/// hosts is more likely their own fault.
+void add_contradiction_alternatives(std::vector<Incident>& incidents) {
+  for (Incident& incident : incidents) {
+    const auto is_related = [&incident](const Incident& other) {
+      return other.cause == kContradiction &&
+             4 * other.host_indexes.size() >= incident.host_indexes.size() &&
+             std::ranges::find_first_of(other.servers, incident.servers) != other.servers.end();
+    };
+    if (incident.cause == kWrongServer && std::ranges::any_of(incidents, is_related)) {
+      incident.alternatives.push_back(kContradiction);
+    }
+  }
+}
+
 }  // namespace
 
 std::size_t get_poller_count(const FleetObservation& observation, const std::string& site,
@@ -314,8 +354,9 @@ void summarize_evidence(const FleetObservation& observation, Incident& incident)
 IncidentGrouping group_incidents(const FleetObservation& observation) {
   IncidentGrouping grouping;
   std::vector<Incident>& incidents = grouping.incidents;
-  for (const auto propose_incidents : {propose_delay_incidents, propose_outage_incidents,
-                                       propose_wrong_servers, propose_mass_reboots}) {
+  for (const auto propose_incidents :
+       {propose_delay_incidents, propose_outage_incidents, propose_wrong_servers,
+        propose_mass_reboots, propose_contradictions}) {
     for (Incident& incident : propose_incidents(observation)) {
       summarize_evidence(observation, incidents.emplace_back(std::move(incident)));
     }
@@ -331,6 +372,7 @@ IncidentGrouping group_incidents(const FleetObservation& observation) {
     return !is_significant(observation, incident, is_unsynchronized);
   });
   join_incidents(observation, incidents, have_same_servers);
+  add_contradiction_alternatives(incidents);
   add_remaining_hosts(observation, incidents);
 
   std::vector<bool> is_grouped(observation.path_faults.size());

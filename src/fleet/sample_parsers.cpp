@@ -87,7 +87,13 @@ class ResponseReader final : public nlohmann::json_sax<nlohmann::json> {
     return true;
   }
   bool null() override { return true; }
-  bool boolean(bool /*value*/) override { return true; }
+  bool boolean(bool value) override {
+    // VictoriaMetrics sets this instead of a warning.
+    if (value && keys_.size() == 1 && keys_[0] == "isPartial") {
+      fields["warnings"] = "the result is partial";
+    }
+    return true;
+  }
   bool number_integer(std::int64_t /*value*/) override { return true; }
   bool number_unsigned(std::uint64_t /*value*/) override { return true; }
   bool number_float(double /*value*/, const std::string& /*text*/) override { return true; }
@@ -153,8 +159,8 @@ Result<std::vector<FleetSample>> parse_exporter_text(std::string_view text,
   }
   FleetLabels labels = last_samples["curlew_daemon_up"].labels;
   labels.limit = last_samples["curlew_limit"].labels.limit;
-  const bool is_synchronized = last_samples["curlew_synchronized"].value != 0;
-  if (last_samples["curlew_daemon_up"].value == 0) {
+  const bool is_synchronized = last_samples["curlew_synchronized"].value == 1;
+  if (last_samples["curlew_daemon_up"].value != 1) {
     samples.push_back({FleetMetric::kDaemonDown, labels});
   } else {
     if (!is_synchronized) {

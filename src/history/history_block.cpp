@@ -223,7 +223,7 @@ void read_version_7_fields(ByteReader& reader, std::uint32_t version, HistoryBlo
   };
   for (const ServerRecord& server : block.servers) {
     for (const PathFault& fault : server.delay_faults) {
-      reader.require_valid(is_delay(fault.kind) && is_in_range(fault.delay_increase) &&
+      reader.require_valid(is_stored_in_history(fault.kind) && is_in_range(fault.delay_increase) &&
                            is_in_range(fault.age));
     }
   }

@@ -118,7 +118,7 @@ struct ServerRecord {
   std::optional<UnixTime> route_change_time;
   /// Of the current route; from version 4.
   std::optional<Duration> min_round_trip;
-  /// The detours and the congestion at the end of the block; from version 7.
+  /// The detours, congestion and contradictions at the end of the block; from version 7.
   std::vector<PathFault> delay_faults;
 
   /// Compares everything that starts a new block, except the address.

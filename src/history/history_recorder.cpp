@@ -142,7 +142,8 @@ void HistoryRecorder::take_blocks(CounterTicks now, UnixTime system_time,
 void HistoryRecorder::record_path_faults(std::size_t server_index,
                                          std::span<const PathFault> faults) {
   std::vector<PathFault> delay_faults;
-  std::ranges::copy_if(faults, std::back_inserter(delay_faults), is_delay, &PathFault::kind);
+  std::ranges::copy_if(faults, std::back_inserter(delay_faults), is_stored_in_history,
+                       &PathFault::kind);
   block_.servers[server_index].delay_faults = current_servers_[server_index].delay_faults =
       delay_faults;
 }

@@ -20,9 +20,11 @@ enum class PathFaultKind : std::uint8_t {
   kWrongTime,   ///< The server's replies are proved wrong.
   kOutlier,     ///< Its time differs slightly from the other servers', or its path is asymmetric.
   kSilence,     ///< It gives no usable reply.
+  /// No time fitted the host's servers, so nothing shows whether this one is right.
+  kContradiction,
 };
-inline constexpr auto kPathFaultKindNames =
-    std::to_array<std::string_view>({"detour", "congestion", "wrong_time", "outlier", "silence"});
+inline constexpr auto kPathFaultKindNames = std::to_array<std::string_view>(
+    {"detour", "congestion", "wrong_time", "outlier", "silence", "contradiction"});
 
 /// Forward is from the host to the server.
 enum class PathDirection : std::uint8_t { kUnknown, kForward, kReverse };
@@ -39,6 +41,11 @@ inline constexpr auto kPathDirectionNames =
 
 [[nodiscard]] constexpr bool is_delay(PathFaultKind kind) {
   return kind <= PathFaultKind::kCongestion;
+}
+
+/// Whether the history stores faults of `kind`. The others follow from its verdicts.
+[[nodiscard]] constexpr bool is_stored_in_history(PathFaultKind kind) {
+  return is_delay(kind) || kind == PathFaultKind::kContradiction;
 }
 
 /// Returns the fault that `verdict` shows, if any.
@@ -58,6 +65,9 @@ inline constexpr auto kPathDirectionNames =
   }
 }
 
+/// A server that is outvoted this soon after a contradiction may be the only honest one.
+inline constexpr Duration kMaxContradictionVerdictDelay = std::chrono::minutes{1};
+
 /// What one host has found wrong with one server, or with the path to it.
 struct PathFault {
   PathFaultKind kind{};
@@ -76,7 +86,7 @@ void visit_fields(MaybeConst<PathFault> auto& fault, auto& visitor) {
 
 /// The base of each format that stores a PathFault.
 struct PathFaultFormat : FixedWidthFormat {
-  static bool is_defined(PathFaultKind kind) { return kind <= PathFaultKind::kSilence; }
+  static bool is_defined(PathFaultKind kind) { return kind <= PathFaultKind::kContradiction; }
   static bool is_defined(PathDirection direction) { return direction <= PathDirection::kReverse; }
 };
 

@@ -4,6 +4,8 @@
 
 #include <random>
 
+#include "audit/recorded_history_fixture.h"
+
 namespace curlew {
 namespace {
 
@@ -86,6 +88,86 @@ TEST(AuditIncidentsTest, HostsThatAreOffDoNotVouchForADeadServer) {
   }
   EXPECT_THAT(find_audit_incidents(hosts), testing::ElementsAre(testing::Field(
                                                &AuditIncident::cause, IncidentCause::kDeadServer)));
+}
+
+/// Returns the description and the number of hosts of each incident.
+std::vector<std::string> describe_audit_incidents(std::vector<AuditedHost>& hosts) {
+  std::vector<std::string> lines;
+  for (const AuditIncident& incident : find_audit_incidents(hosts)) {
+    lines.push_back(describe_incident(incident) + "; " +
+                    std::to_string(incident.host_indexes.size()));
+  }
+  return lines;
+}
+
+Period make_fault_period(Duration begin, Duration end) {
+  return {kIncidentEpoch + 1h + begin, kIncidentEpoch + 1h + end};
+}
+
+TEST(AuditIncidentsTest, HostWhoseFaultEndsLastStaysInItsIncident) {
+  std::vector<AuditedHost> hosts = make_polling_hosts(9);
+  for (const std::size_t index : {0, 3, 6}) {
+    hosts[index].fault_periods.push_back({make_fault_period(0s, index == 6 ? 1h : 2min), 0,
+                                          PathFaultKind::kDetour, PathDirection::kForward, 3ms});
+  }
+  EXPECT_THAT(describe_audit_incidents(hosts),
+              testing::ElementsAre("requests from site a to s0 take 3ms longer; 3"));
+}
+
+TEST(AuditIncidentsTest, LieThatOtherSitesSeeBrieflyIsOneIncident) {
+  std::vector<AuditedHost> hosts = make_polling_hosts(9);
+  for (const std::size_t index : {0, 3, 6}) {
+    hosts[index].fault_periods.push_back({make_fault_period(0s, 1h), 0, PathFaultKind::kWrongTime});
+  }
+  for (const std::size_t index : {1, 2}) {
+    hosts[index].fault_periods.push_back(
+        {make_fault_period(5min, 6min), 0, PathFaultKind::kOutlier});
+  }
+  EXPECT_THAT(describe_audit_incidents(hosts),
+              testing::ElementsAre("s0 gives a wrong time to sites a, b and c; 5"));
+}
+
+TEST(AuditIncidentsTest, FaultsOfOneHostAreAnIncidentIfItLosesItsTime) {
+  std::vector<AuditedHost> hosts = make_polling_hosts(9);
+  for (const std::size_t server_index : {0, 1, 2, 3}) {
+    hosts[0].fault_periods.push_back(
+        {make_fault_period(0s, 10min), server_index, PathFaultKind::kSilence});
+  }
+  EXPECT_THAT(describe_audit_incidents(hosts), testing::IsEmpty());
+  hosts[0].failed_periods.push_back({make_fault_period(9min, 10min)});
+  hosts[0].failed_periods[0].grades.set(static_cast<std::size_t>(Grade::kUnsynchronized));
+  EXPECT_THAT(describe_audit_incidents(hosts),
+              testing::ElementsAre("hosts of site a get no usable reply from s0, s1, s2 and s3, "
+                                   "although others do; 1"));
+}
+
+TEST(AuditIncidentsTest, UnknownDirectionAtTheStartOfADetourIsNoIncident) {
+  std::vector<AuditedHost> hosts = make_polling_hosts(9);
+  for (const std::size_t index : {0, 3}) {
+    hosts[index].fault_periods = {
+        {make_fault_period(0s, 15s), 0, PathFaultKind::kCongestion, PathDirection::kUnknown, 2ms},
+        {make_fault_period(15s, 5min), 0, PathFaultKind::kDetour, PathDirection::kReverse, 3ms}};
+  }
+  EXPECT_THAT(describe_audit_incidents(hosts),
+              testing::ElementsAre("replies from s0 to site a take 3ms longer; 2"));
+}
+
+using ContradictionFaultTest = RecordedHistoryTest;
+
+TEST_F(ContradictionFaultTest, BlamesNoServerIfMoreLieThanTolerated) {
+  expected_error.reset();
+  for (const std::size_t liar_count : {3, 4}) {
+    set_server_errors(liar_count, 200ms);
+    run_for(2min);
+    EXPECT_THAT(audit_history({.tolerance = 1ms}).host.fault_periods, testing::IsEmpty());
+  }
+  set_server_errors(6, 200ms);
+  run_for(5min);
+  servers[0].server_error = 1s;
+  run_for(2min);
+  EXPECT_THAT(audit_history({.tolerance = 1ms}).host.fault_periods,
+              testing::Contains(testing::FieldsAre(testing::_, 0, PathFaultKind::kWrongTime,
+                                                   testing::_, testing::_)));
 }
 
 }  // namespace

@@ -61,5 +61,40 @@ TEST_F(PathMonitorTest, SilenceCountsFromTheLastExchangeAndNotDuringAStart) {
               ElementsAre(PathFault{.kind = PathFaultKind::kSilence, .age = 15s}));
 }
 
+TEST_F(PathMonitorTest, ContradictionReplacesTheVerdictsThatFollowFromIt) {
+  const auto has_kind = [](PathFaultKind kind) { return testing::Field(&PathFault::kind, kind); };
+  const auto is_contradiction = has_kind(PathFaultKind::kContradiction);
+  // An earlier daemon counted these.
+  status.host.contradiction_count = 2;
+  run_polls(10s);
+  EXPECT_THAT(status.links[0].faults, IsEmpty());
+
+  ++status.host.contradiction_count;
+  run_polls(3s);
+  status.host.servers[0].verdict = ServerVerdict::kFalseticker;
+  run_polls(2min);
+  status.host.servers[1].verdict = ServerVerdict::kFalseticker;
+  run_polls(1h);
+  EXPECT_THAT(status.links[0].faults, ElementsAre(is_contradiction));
+  EXPECT_THAT(status.links[1].faults,
+              ElementsAre(has_kind(PathFaultKind::kWrongTime), is_contradiction));
+
+  status.host.servers[0].verdict = ServerVerdict::kAccepted;
+  run_polls(1s);
+  EXPECT_THAT(status.links[0].faults, IsEmpty());
+  EXPECT_THAT(status.links[1].faults, ElementsAre(has_kind(PathFaultKind::kWrongTime)));
+}
+
+TEST_F(PathMonitorTest, StepOfAllServersIsAFaultForTenMinutes) {
+  run_polls(10s);
+  ++status.host.contradiction_count;
+  run_polls(9min + 1s);
+  EXPECT_THAT(status.links[0].faults,
+              ElementsAre(FieldsAre(PathFaultKind::kContradiction, testing::_, testing::_,
+                                    testing::Ge(9min))));
+  run_polls(2min);
+  EXPECT_THAT(status.links[0].faults, IsEmpty());
+}
+
 }  // namespace
 }  // namespace curlew

@@ -196,6 +196,35 @@ TEST(IncidentGroupingTest, SmallDelayTakesAQuarterOfTheSite) {
   EXPECT_THAT(fleet.describe_incidents(), testing::SizeIs(1));
 }
 
+TEST(IncidentGroupingTest, ServerWithFewClientsIsWrongIfMostOfThemProveIt) {
+  TestFleet fleet({1000});
+  fleet.observation.sites["a"].poller_counts["rack7"] = 5;
+  fleet.add_path_faults({0, 1}, {"rack7"}, {PathFaultKind::kWrongTime});
+  EXPECT_THAT(fleet.describe_incidents(), IsEmpty());
+  fleet.add_path_faults({2}, {"rack7"}, {PathFaultKind::kWrongTime});
+  EXPECT_THAT(fleet.describe_incidents(), ElementsAre("rack7 gives a wrong time to site a; 3"));
+}
+
+TEST(IncidentGroupingTest, ContradictionOfOneHostWithTimeIsIsolated) {
+  TestFleet fleet({3, 3});
+  fleet.add_path_faults({0}, fleet.servers, {PathFaultKind::kContradiction});
+  EXPECT_THAT(fleet.describe_incidents(), IsEmpty());
+  fleet.add_path_faults({1, 3, 4}, fleet.servers, {PathFaultKind::kContradiction});
+  fleet.add_host_faults({1}, HostFaultKind::kUnsynchronized);
+  EXPECT_THAT(
+      fleet.describe_incidents(),
+      ElementsAre(
+          "hosts of sites a and b have found their servers' time to contradict their own; 4"));
+}
+
+TEST(IncidentGroupingTest, ContradictionOfOtherHostsPutsAVerdictInDoubt) {
+  TestFleet fleet({3, 3});
+  fleet.add_path_faults(fleet.list_hosts("a"), fleet.servers, {PathFaultKind::kContradiction});
+  fleet.add_path_faults(fleet.list_hosts("b"), {"b1"}, {PathFaultKind::kWrongTime});
+  EXPECT_THAT(fleet.describe_incidents(),
+              ElementsAre(testing::_, "b1 gives a wrong time to site b; 3; or contradiction"));
+}
+
 using ExpectedIncident = std::tuple<IncidentCause, PathDirection, Names, std::vector<std::size_t>>;
 
 /// Some hosts of `site` each measure somewhat more than `least_fault`.
@@ -284,7 +313,7 @@ TEST(IncidentGroupingTest, LosesAndRepeatsNoFaultOfArbitraryEvidence) {
     TestFleet fleet({1 + random() % 4, 1 + random() % 4, 1 + random() % 4, 1 + random() % 4});
     for (const std::size_t host : fleet.list_hosts()) {
       for (auto count = random() % (1 + seed % 16); count > 0; --count) {
-        const auto kind = static_cast<PathFaultKind>(std::min<unsigned>(random() % 8, 4));
+        const auto kind = static_cast<PathFaultKind>(random() % 2 == 0 ? 4 : random() % 6);
         fleet.add_path_faults(
             {host}, {fleet.servers[random() % fleet.servers.size()]},
             {kind, static_cast<PathDirection>(is_delay(kind) ? random() % 3 : 0),

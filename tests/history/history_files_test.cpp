@@ -102,6 +102,19 @@ TEST_F(HistoryFilesTest, ReadsBlocksOfEveryVersionFromOneFile) {
                                   version_2_block, block, make_block(1), block));
 }
 
+TEST_F(HistoryFilesTest, DecodesTheFaultOfAContradiction) {
+  HistoryBlock block = make_block(1);
+  block.servers[0].delay_faults = {{.kind = PathFaultKind::kContradiction, .age = 20s}};
+  Bytes bytes;
+  append_history_block(block, bytes);
+  std::vector<PathFault> faults;
+  const auto read_faults = [&faults](const HistoryBlock& decoded) {
+    faults = decoded.servers[0].delay_faults;
+  };
+  EXPECT_THAT(decode_history_blocks(bytes, read_faults), testing::IsEmpty());
+  EXPECT_EQ(faults, block.servers[0].delay_faults);
+}
+
 TEST_F(HistoryFilesTest, EncodesTheFixtureOfEveryVersion) {
   for (std::uint32_t version = 1; version <= kHistoryVersion; ++version) {
     const Bytes fixture =

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import re
 import subprocess
 import time
 from pathlib import Path
@@ -21,6 +22,13 @@ Alerts = dict[tuple[str, str, str], str]
 def test_alert_rules() -> None:
     run_promtool("check", "rules", "--lint-fatal", ALERT_RULES)
     run_promtool("test", "rules", Path(__file__).parent / "fixtures/alerts_test.yml")
+
+
+def test_each_recorded_series_that_is_read_has_a_rule() -> None:
+    rules = ALERT_RULES.read_text()
+    dashboard = (ALERT_RULES.parent.parent / "grafana/dashboard.json").read_text()
+    recorded_names = set(re.findall(r"record: (\S+)", rules))
+    assert set(re.findall(r"\w+:curlew_\w+:\w+", rules + dashboard)) == recorded_names
 
 
 def test_one_lying_server_gives_one_alert_for_the_site(tmp_path: Path) -> None:

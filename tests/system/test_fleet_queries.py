@@ -6,19 +6,21 @@ import json
 import socket
 import subprocess
 import threading
+import time
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
 import pytest
-from curlew_daemon import Host
+from curlew_daemon import Host, start_local_servers
 from fleet_runs import read_fleet_report
 from nts_servers import CertificateAuthority
-from programs import find_free_port, run_program, start_program, stop_process, wait_until
-from prometheus import start_prometheus
+from programs import SOURCE_DIRECTORY, find_free_port, run_program, start_program, stop_process, wait_until
+from prometheus import run_promtool, start_prometheus
 
 PASSWORD = "s3cret-word"
 PASSWORD_HASH = "$2b$04$uAHAttvX2DOKbLH3LItbZO/pgviz2k6uvd1gAjWiM9t8HZnpfRM7e"
+PREVIOUS_DAEMON = SOURCE_DIRECTORY / "build/releases/0.5.0/build/bin/curlewd"
 SITE = 'Zürich "1" \\ {x}.*'
 HEALTHY_METRICS = (
     "curlew_daemon_up 1\ncurlew_synchronized 1\ncurlew_min_delay_increase_seconds 5e-4\n"
@@ -136,9 +138,10 @@ def test_prometheus_with_tls_a_client_certificate_and_a_password(tmp_path: Path)
         (302, "", "HTTP status 302"),
         (200, "<html>{0}", "not a query result"),
         (200, '{"status": "success", "warnings": ["partial {0}"]}', "reports: warnings"),
+        (200, '{"status": "success", "isPartial": true}', "reports: warnings"),
         (200, "[" * 100_000, "not a query result"),
     ],
-    ids=["refusal", "error", "redirect", "page", "warning", "nesting"],
+    ids=["refusal", "error", "redirect", "page", "warning", "partial", "nesting"],
 )
 def test_failed_query_gives_no_report_and_no_token(
     tmp_path: Path, status: int, body: str, message: str
@@ -163,6 +166,81 @@ def test_exporters_of_an_older_release_and_of_another_program() -> None:
         report = read_fleet_report("--timeout=60s", old, f"http://{foreign}")
     assert [entry["cause"] for entry in report["incidents"]] == ["hosts_down", "unsynchronized"]
     assert (report["host_count"], report["outdated_host_count"]) == (2, 1)
+
+
+@pytest.mark.skipif(not PREVIOUS_DAEMON.exists(), reason="scripts/build-releases.sh has not run")
+def test_daemon_of_an_older_release_does_not_vouch_for_its_servers(tmp_path: Path) -> None:
+    with start_local_servers(1) as addresses:
+        host = Host(tmp_path, addresses)
+        with start_program(PREVIOUS_DAEMON, "--config", host.config_path):
+            host.wait_for_quorum()
+            metrics = host.run_control("metrics").stdout
+    assert "curlew_server_verdict{" in metrics
+    assert "curlew_server_kind{" not in metrics
+    assert "curlew_min_delay_increase_seconds" not in metrics
+
+
+def test_exporter_does_not_time_out_behind_many_that_do_not_answer() -> None:
+    with contextlib.ExitStack() as stack:
+        listeners = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(128)]
+        targets = [f"127.0.0.1:{listener.getsockname()[1]}" for listener in listeners]
+        healthy_target = stack.enter_context(start_web_server(200, HEALTHY_METRICS))[0]
+        report = read_fleet_report(*targets, healthy_target)
+    assert report["incidents"][0]["hosts"] == sorted(targets)
+
+
+def make_host_series(site: str, index: int, job: str = "curlew") -> list[str]:
+    """Returns the series of a host whose label `site` is from its configuration."""
+    labels = f'job="{job}",instance="{site}{index}",env="test"'
+    names = ("daemon_up", "synchronized", "uptime_seconds", "min_delay_increase_seconds")
+    return [f"up{{{labels}}} 1", f'curlew_server_kind{{{labels},site="{site}",server="s"}} 1'] + [
+        f'curlew_{name}{{{labels},site="{site}"}} 1' for name in names
+    ]
+
+
+def test_hosts_without_fresh_metrics_are_unreachable(tmp_path: Path) -> None:
+    # Site a stays, and the series of site b end without a staleness marker after 60 s.
+    start_time = int(time.time()) // 7200 * 7200 - 6 * 3600
+    end_times_s = {
+        series: 4200 if site == "a" else 60
+        for site in "ab"
+        for index in range(3)
+        for series in make_host_series(site, index)
+    }
+    end_times_s['up{job="node",instance="other",env="test"} 0'] = 4200
+    end_times_s['up{job="curlew",instance="foreign",env="other"} 1'] = 4200
+    end_times_s |= dict.fromkeys(make_host_series("a", 0, "replica"), 15)
+    lines = [
+        f"{series} {start_time + time_s}\n"
+        for series, end_time_s in sorted(end_times_s.items())
+        for time_s in range(0, end_time_s + 1, 15)
+    ]
+    (tmp_path / "series.txt").write_text("".join(lines) + "# EOF\n")
+    run_promtool(
+        "tsdb", "create-blocks-from", "openmetrics", tmp_path / "series.txt", tmp_path / "data"
+    )
+    with start_prometheus(tmp_path, {}, has_rules=False) as prometheus:
+
+        def make_options(time_s: int, *labels: str) -> list[str]:
+            instant = time.strftime("%FT%TZ", time.gmtime(start_time + time_s))
+            options = [f"--prometheus={prometheus.url}", f"--at={instant}"]
+            return options + [f"--label={label}" for label in labels]
+
+        def summarize_report(time_s: int, *labels: str) -> tuple[int, list[list[str]]]:
+            report = read_fleet_report(*make_options(time_s, *labels))
+            return report["host_count"], [incident["hosts"] for incident in report["incidents"]]
+
+        lost_hosts = [["b0", "b1", "b2"]]
+        assert summarize_report(75, "job=curlew", "env=test") == (6, [])
+        # Prometheus still gives the last samples at first, and then no series.
+        for time_s in (240, 1800):
+            assert summarize_report(time_s, "job=curlew", "env=test") == (6, lost_hosts)
+            assert summarize_report(time_s, "site=b") == (3, lost_hosts)
+        assert summarize_report(4000, "env=test") == (3, [])
+        assert summarize_report(4000) == (4, [["foreign"]])
+        result = run_fleet(*make_options(15, "env=test"))
+        assert (result.returncode, result.stdout) == (1, "")
+        assert 'several series of curlew_daemon_up have the label instance="a0"' in result.stderr
 
 
 @pytest.mark.parametrize(

@@ -105,6 +105,19 @@ CASES["unscraped"] = (
     make_series("up", HOSTS[8:], 0),
     [make_alert(CUT_SUMMARY, cause="cut_site", site="c")],
 )
+CASES["contradiction"] = (
+    make_faults("a", SERVERS, "contradiction"),
+    [
+        make_alert(
+            "The servers' time has contradicted that of 4 hosts.", cause="contradiction", site="a"
+        )
+    ],
+)
+CASES["outlier-of-only-client"] = (
+    make_series("curlew_server_kind", ["a0"], 1, server="own")
+    | make_series("curlew_server_fault_age_seconds", ["a0"], 30, fault="outlier", server="own"),
+    [],
+)
 CASES["noise"] = (
     make_faults("a", ["b1"], "outlier")
     | make_series(
@@ -137,14 +150,19 @@ def test_alertmanager_mutes_the_effects_of_an_incident(tmp_path: Path) -> None:
         "CurlewIncident cause=detour site=a",
         "CurlewIncident cause=wrong_server server=c1",
         "CurlewIncident cause=cut_site site=d",
+        "CurlewIncident cause=unreachable_server site=e",
+        "CurlewIncident cause=contradiction site=f",
     ]
     effects = [
+        "CurlewExporterDown site=d",
+        "CurlewServerWrong server=c2 site=f",
         "CurlewRouteLonger server=b1 site=a",
         "CurlewBoundWide site=a",
         "CurlewServerWrong server=c1 site=b",
         "CurlewServerUnreachable server=a1 site=d",
     ]
     others = [
+        "CurlewExporterDown site=e",
         "CurlewUnsynchronized site=a",
         "CurlewBoundWide site=b",
         "CurlewServerWrong server=c2 site=b",

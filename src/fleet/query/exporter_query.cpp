@@ -12,7 +12,7 @@ namespace {
 
 /// About 20 times the metrics of a host with 16 servers.
 constexpr std::size_t kMaxExporterResponseSize = std::size_t{1} << 20;
-constexpr std::size_t kMaxActiveScrapeCount = 128;
+constexpr std::size_t kScrapeBatchSize = 128;
 
 /// Without its site.
 std::string make_exporter_url(const std::string& target) {
@@ -40,7 +40,6 @@ Result<std::vector<FleetSample>> read_exporter_response(const Result<HttpRespons
 Result<FleetObservation> query_exporters(std::span<const std::string> targets,
                                          const HttpCredentials& credentials, Duration timeout,
                                          std::vector<std::string>& errors) {
-  const auto deadline = std::chrono::steady_clock::now() + timeout;
   std::vector<ObservedHost> hosts;
   std::vector<HttpRequest> requests;
   std::set<std::string> urls;
@@ -58,21 +57,37 @@ Result<FleetObservation> query_exporters(std::span<const std::string> targets,
       return make_input_error("the exporter {} is given twice", url);
     }
     hosts.push_back(host);
-    requests.push_back({.url = url,
-                        .deadline = deadline,
-                        .accepts_compression = true,
-                        .max_body_size = kMaxExporterResponseSize});
+    requests.push_back(
+        {.url = url, .accepts_compression = true, .max_body_size = kMaxExporterResponseSize});
   }
   CURLEW_ASSIGN_OR_RETURN(const auto client,
-                          HttpClient::create(credentials, kMaxActiveScrapeCount, 1));
-  // The exporters that answer do so at once.
-  const UnixTime time = read_system_clock();
-  const std::vector<Result<HttpResponse>> responses = client->run_requests(std::move(requests));
+                          HttpClient::create(credentials, kScrapeBatchSize, kScrapeBatchSize));
+  // Each batch has its own deadline, so a host does not time out behind others that do not answer.
+  std::vector<Result<HttpResponse>> responses;
+  std::vector<UnixTime> batch_times;
+  for (std::size_t index = 0; index < requests.size(); index += kScrapeBatchSize) {
+    const auto batch =
+        std::span(requests).subspan(index, std::min(kScrapeBatchSize, requests.size() - index));
+    for (HttpRequest& request : batch) {
+      request.deadline = std::chrono::steady_clock::now() + timeout;
+    }
+    // The exporters that answer do so at once.
+    batch_times.push_back(read_system_clock());
+    std::ranges::move(client->run_requests({batch.begin(), batch.end()}),
+                      std::back_inserter(responses));
+  }
+  const UnixTime time = batch_times.empty() ? read_system_clock() : batch_times.back();
   std::vector<FleetSample> samples;
   for (std::size_t index = 0; index < hosts.size(); ++index) {
     const ObservedHost& host = hosts[index];
     if (auto host_samples = read_exporter_response(responses[index], host)) {
-      std::ranges::move(*host_samples, std::back_inserter(samples));
+      const double delay_s = to_seconds(time - batch_times[index / kScrapeBatchSize]);
+      for (FleetSample& sample : *host_samples) {
+        const bool is_age =
+            sample.metric == FleetMetric::kFaultAge || sample.metric == FleetMetric::kBootAge;
+        sample.value += is_age ? delay_s : 0;
+        samples.push_back(std::move(sample));
+      }
     } else {
       samples.push_back({FleetMetric::kUnreachable, {host.name, host.site}});
       errors.push_back(fmt::format("{}: {}", host.name, host_samples.error().message));

@@ -43,8 +43,14 @@ constexpr auto kFleetExpressions = std::to_array<MetricExpression>({
     {FleetMetric::kBootAge, "curlew_host_uptime_seconds{0} < {1}"},
     {FleetMetric::kScrapeAge, "time() - timestamp(curlew_daemon_up{0})"},
     {FleetMetric::kDaemonDown, "curlew_daemon_up{0} == 0"},
-    {FleetMetric::kUnreachable, "up{0} == 0 unless on (instance) curlew_daemon_up{0}"},
+    {FleetMetric::kUnreachable, "(up{0}{2}) unless on (instance) curlew_daemon_up{0}"},
+    // Service discovery removes dead hosts, and `up` lacks the label `site` of curlewd.toml.
+    {FleetMetric::kUnreachable,
+     "last_over_time(curlew_daemon_up{0}[1h]) unless on (instance) curlew_daemon_up{0}"},
 });
+
+/// "{2}" above, if the selector names no job. The other targets of a machine are not hosts.
+constexpr std::string_view kCurlewJobFilter = " and on (job) count by (job) (curlew_daemon_up)";
 
 /// "{1}" is one of kOutageRanges. Each finds the older outages, with a lower resolution.
 constexpr std::string_view kLastReportExpression =
@@ -165,6 +171,26 @@ std::vector<MetricQuery> make_outage_queries(const std::vector<FleetSample>& sam
   return queries;
 }
 
+/// The counts of hosts are of series, and the faults are of instances. One target that is listed
+/// twice distorts little, and must not withhold the report.
+Result<> check_distinct_instances(const std::vector<FleetSample>& samples) {
+  std::set<std::string_view> instances;
+  std::vector<std::string_view> duplicates;
+  for (const FleetSample& sample : samples) {
+    if (sample.metric == FleetMetric::kScrapeAge &&
+        !instances.insert(sample.labels.instance).second) {
+      duplicates.push_back(sample.labels.instance);
+    }
+  }
+  if (10 * duplicates.size() > instances.size()) {
+    return make_failure(
+        "several series of curlew_daemon_up have the label instance={}; give each host its own "
+        "instance, or select one job or replica with --label",
+        quote_promql_text(duplicates.front()));
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<FleetObservation> query_prometheus(const PrometheusQuery& query,
@@ -194,11 +220,15 @@ Result<FleetObservation> query_prometheus(const PrometheusQuery& query,
   }
   std::vector<MetricQuery> queries;
   queries.reserve(kFleetExpressions.size());
+  const bool has_job = std::ranges::any_of(
+      query.labels, [](const std::string& label) { return label.starts_with("job="); });
   for (const auto& [metric, expression] : kFleetExpressions) {
-    queries.push_back({metric, fmt::format(fmt::runtime(expression), "{" + matchers + "}",
-                                           to_seconds(kRebootVisibility))});
+    queries.push_back(
+        {metric, fmt::format(fmt::runtime(expression), "{" + matchers + "}",
+                             to_seconds(kRebootVisibility), has_job ? "" : kCurlewJobFilter)});
   }
   CURLEW_RETURN_IF_ERROR(client.run_queries(queries, time, samples));
+  CURLEW_RETURN_IF_ERROR(check_distinct_instances(samples));
   for (const std::string_view range : kOutageRanges) {
     CURLEW_RETURN_IF_ERROR(
         client.run_queries(make_outage_queries(samples, matchers, range), time, samples));

@@ -44,8 +44,6 @@ void add_server_metrics(const ServerStatus& server, Duration route_excess, Metri
   const MetricList::Labels labels{{"server", server.name}};
   list.add_sample("server_verdict", "1 for the server's current verdict.", 1,
                   {labels[0], {"verdict", std::string(get_name(server.verdict))}});
-  list.add_sample("server_kind", "1 for the kind of the source.", 1,
-                  {labels[0], {"kind", std::string(get_name(server.kind))}});
   if (server.grandmaster) {
     list.add_sample("server_clock_class", "The clock class of a PTP source's grandmaster.",
                     server.grandmaster->clock_class, labels);
@@ -130,6 +128,12 @@ void add_daemon_metrics(const DaemonStatus& status, MetricList& list) {
   const std::vector<PathDescription> paths = describe_paths(host);
   for (std::size_t index = 0; index < paths.size(); ++index) {
     add_server_metrics(host.servers[index], compute_route_excess(paths[index], paths), list);
+    // curlewctl fleet and the alerts count a host with this metric and no fault as a witness that
+    // the server works, so a daemon that reports no faults does not have it.
+    if (const ServerStatus& server = host.servers[index]; status.min_delay_increase) {
+      list.add_sample("server_kind", "1 for the kind of the source.", 1,
+                      {{"server", server.name}, {"kind", std::string(get_name(server.kind))}});
+    }
     for (const PathFault& fault : status.links[index].faults) {
       add_fault_metrics(host.servers[index].name, fault, list);
     }
