@@ -12,6 +12,24 @@ namespace {
 
 constexpr const char* kCheckpointName = "checkpoint";
 
+struct IndexFileTimes {
+  timespec modification_time;
+  /// The publisher sets this one. It follows from the birth time, which no copy can preserve.
+  timespec expected_modification_time;
+};
+
+std::optional<IndexFileTimes> read_file_times(const std::filesystem::path& path) {
+  // A copy that does not preserve times is modified at or after its birth.
+  constexpr std::int64_t kOffsetSeconds = 2;
+  struct statx status {};
+  if (::statx(AT_FDCWD, path.c_str(), 0, STATX_BTIME | STATX_MTIME, &status) != 0 ||
+      (status.stx_mask & STATX_BTIME) == 0 || status.stx_btime.tv_sec < kOffsetSeconds) {
+    return std::nullopt;
+  }
+  return IndexFileTimes{{status.stx_mtime.tv_sec, status.stx_mtime.tv_nsec},
+                        {status.stx_btime.tv_sec - kOffsetSeconds, status.stx_btime.tv_nsec}};
+}
+
 }  // namespace
 
 Result<IndexStore> IndexStore::open(const std::filesystem::path& stamp_directory) {
@@ -52,9 +70,22 @@ Result<std::optional<IndexCheckpoint>> IndexStore::load_checkpoint() {
   return load_file<IndexCheckpoint>(kCheckpointName, decode_checkpoint);
 }
 
+bool IndexStore::is_listing_copied() const {
+  const std::optional<IndexFileTimes> times = read_file_times(directory_ / kListingName);
+  return times && (times->modification_time.tv_sec != times->expected_modification_time.tv_sec ||
+                   times->modification_time.tv_nsec != times->expected_modification_time.tv_nsec);
+}
+
 Result<> IndexStore::replace_file(const std::string& name, ByteView contents) {
   const std::string temporary_name = "temporary";
   CURLEW_RETURN_IF_ERROR(files_->write_file(temporary_name, contents));
+  const std::filesystem::path path = directory_ / temporary_name;
+  if (const auto times = name == kListingName ? read_file_times(path) : std::nullopt) {
+    const std::array new_times{timespec{0, UTIME_OMIT}, times->expected_modification_time};
+    if (::utimensat(AT_FDCWD, path.c_str(), new_times.data(), 0) != 0) {
+      return make_errno_failure("{}: cannot set the modification time", path.string());
+    }
+  }
   CURLEW_RETURN_IF_ERROR(files_->sync_file(temporary_name));
   CURLEW_RETURN_IF_ERROR(files_->rename_file(temporary_name, name));
   return files_->sync_directory();

@@ -18,6 +18,10 @@ class IndexStore {
   [[nodiscard]] Result<std::optional<StampIndex>> load_index(const std::string& name);
   [[nodiscard]] Result<std::optional<IndexCheckpoint>> load_checkpoint();
 
+  /// Returns whether the listing is not the file that save_index() wrote, but a copy of one. It
+  /// cannot tell on a file system without birth times.
+  [[nodiscard]] bool is_listing_copied() const;
+
   [[nodiscard]] Result<> save_index(const std::string& name, const StampIndex& index);
   [[nodiscard]] Result<> save_checkpoint(const IndexCheckpoint& checkpoint);
 

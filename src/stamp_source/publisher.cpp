@@ -30,6 +30,12 @@ class DirectoryPublisher final : public StampPublisher {
   Result<> load_state(const PublisherOptions& options) {
     CURLEW_ASSIGN_OR_RETURN(std::optional<StampIndex> listing, store_.load_index(kListingName));
     CURLEW_ASSIGN_OR_RETURN(const auto checkpoint, store_.load_checkpoint());
+    if (listing && store_.is_listing_copied()) {
+      start_warnings_.emplace_back(
+          "the index is a copy, as from a backup, and may be out of date, so a new one starts");
+      listing.reset();
+    }
+    watermark_delay_ns_ = options.watermark_delay_ns;
     if (listing) {
       index_ = published_ = std::move(*listing);
     } else {
@@ -48,18 +54,26 @@ class DirectoryPublisher final : public StampPublisher {
   }
 
   Result<PublicationReport> update_listing(std::int64_t host_watermark_ns) override {
-    IndexUpdate update{index_, directory_, host_watermark_ns, kMaxListedEntryCount};
+    IndexUpdate update{.index = index_,
+                       .directory = directory_,
+                       .host_watermark_ns = host_watermark_ns,
+                       .max_watermark_ns = std::numeric_limits<std::int64_t>::max(),
+                       .remaining_entry_count = kMaxListedEntryCount,
+                       .warnings = std::exchange(start_warnings_, {})};
+    if (host_watermark_ns != stamp_format::kNoTimeNs) {
+      update.max_watermark_ns =
+          add_saturating(host_watermark_ns, watermark_delay_ns_ + kMaxWatermarkLeadNs);
+      retract_future_watermark(update);
+    }
     CURLEW_RETURN_IF_ERROR(move_entries_to_pages(update));
     CURLEW_RETURN_IF_ERROR(directory_.scan_files());
-    const std::int64_t watermark_ns = follow_writers(update);
+    std::vector<std::uint64_t> removed_writers;
+    const std::int64_t watermark_ns = follow_writers(update, removed_writers);
     for (auto& [id, indexed] : index_.files) {
       indexed.normalize_entries();
     }
     record_late_changes(std::move(update.late_intervals));
-    // A finer watermark would only cause more writes.
-    const std::int64_t cell_number = get_cell_number(watermark_ns);
-    index_.watermark_ns =
-        std::max(index_.watermark_ns, get_cell_interval(cell_number, cell_number).begin_ns);
+    index_.watermark_ns = std::max(index_.watermark_ns, round_watermark(watermark_ns));
     CURLEW_ASSIGN_OR_RETURN(const auto unused_page, prune_next_page());
     if (index_ != published_) {
       ++index_.sequence_number;
@@ -69,24 +83,64 @@ class DirectoryPublisher final : public StampPublisher {
     if (unused_page) {
       store_.remove_page(*unused_page);
     }
+    // Only now is a gap of these writers durable.
+    for (const std::uint64_t writer_id : removed_writers) {
+      if (directory_.remove_registration(writer_id)) {
+        followers_.erase(writer_id);
+      }
+    }
     CURLEW_RETURN_IF_ERROR(update_checkpoint());
     ++update_count_;
     return PublicationReport{update.remaining_entry_count <= 0, std::move(update.warnings)};
   }
 
  private:
-  /// Returns the lowest watermark among the host and its writers.
-  std::int64_t follow_writers(IndexUpdate& update) {
+  /// A finer watermark would only cause more writes.
+  static std::int64_t round_watermark(std::int64_t watermark_ns) {
+    const std::int64_t cell_number = get_cell_number(watermark_ns);
+    return get_cell_interval(cell_number, cell_number).begin_ns;
+  }
+
+  /// After an estimate that was far ahead, slices would otherwise be complete before their events.
+  void retract_future_watermark(IndexUpdate& update) {
+    if (new_writer_watermark_ns_ > update.max_watermark_ns) {
+      new_writer_watermark_ns_ = stamp_format::kNoTimeNs;
+    }
+    if (index_.watermark_ns > update.max_watermark_ns) {
+      const StreamInterval retracted{round_watermark(update.host_watermark_ns),
+                                     index_.watermark_ns};
+      update.late_intervals.push_back(retracted);
+      update.warnings.emplace_back("the watermark was in the future, and is lowered");
+      index_.watermark_ns = retracted.begin_ns;
+    }
+  }
+
+  void add_followers(std::int64_t host_watermark_ns) {
+    // With the published watermark, overlapping new writers would hold it forever.
+    const WriterPosition position{.watermark_ns =
+                                      std::max(index_.watermark_ns, new_writer_watermark_ns_)};
+    for (const auto& [id, file] : directory_.get_files()) {
+      followers_.try_emplace(id.writer_id, id.writer_id, position);
+    }
+    // An unreadable file may be of a registered writer, or of one that is older than this update.
+    if (directory_.get_problems().empty()) {
+      for (const std::uint64_t writer_id : directory_.get_registered_writers()) {
+        followers_.try_emplace(writer_id, writer_id, position);
+      }
+      new_writer_watermark_ns_ = std::max(new_writer_watermark_ns_, host_watermark_ns);
+    }
+  }
+
+  /// Returns the lowest watermark among the host and its writers. `removed_writers` gets those that
+  /// have ended and have no file.
+  std::int64_t follow_writers(IndexUpdate& update, std::vector<std::uint64_t>& removed_writers) {
     std::int64_t watermark_ns = update.host_watermark_ns;
     const auto hold_watermark = [&](const std::string& cause) {
       watermark_ns = stamp_format::kNoTimeNs;
       update.warnings.push_back(cause + ", so the watermark cannot advance");
     };
     std::ranges::for_each(directory_.get_problems(), hold_watermark);
-    for (const auto& [id, file] : directory_.get_files()) {
-      followers_.try_emplace(id.writer_id, id.writer_id,
-                             WriterPosition{.watermark_ns = index_.watermark_ns});
-    }
+    add_followers(update.host_watermark_ns);
     // The writer that is furthest behind comes first, so that a backlog advances evenly.
     std::vector<std::pair<std::int64_t, std::uint64_t>> order;
     order.reserve(followers_.size());
@@ -102,7 +156,7 @@ class DirectoryPublisher final : public StampPublisher {
         watermark_ns = std::min(watermark_ns, follower.get_position().watermark_ns);
       } else if (const auto file = directory_.get_files().lower_bound({writer_id, 0});
                  file == directory_.get_files().end() || file->first.writer_id != writer_id) {
-        followers_.erase(writer_id);
+        removed_writers.push_back(writer_id);
       }
     }
     return watermark_ns;
@@ -190,7 +244,8 @@ class DirectoryPublisher final : public StampPublisher {
   /// Examines one old page after another. Replaces one whose files are all gone by a gap, and
   /// returns its number.
   Result<std::optional<std::int64_t>> prune_next_page() {
-    if (update_count_ % kPruningInterval != 0) {
+    // An unreadable file is not known to be gone.
+    if (update_count_ % kPruningInterval != 0 || !directory_.get_problems().empty()) {
       return std::nullopt;
     }
     const std::vector<std::int64_t> numbers =
@@ -207,7 +262,17 @@ class DirectoryPublisher final : public StampPublisher {
       return std::nullopt;
     }
     index_.remove_page(numbers[0]);
-    index_.add_gap(get_page_interval(numbers[0]));
+    // A merger may still lack the times without entries, as of an idle host that is cut off.
+    StreamInterval gap = get_page_interval(numbers[0]);
+    if (page) {
+      std::swap(gap.begin_ns, gap.end_ns);
+      for (const auto& [id, indexed] : page->files) {
+        const StreamInterval cells = get_cell_interval(indexed.entries.front().cell_number,
+                                                       indexed.entries.back().cell_number);
+        gap = {std::min(gap.begin_ns, cells.begin_ns), std::max(gap.end_ns, cells.end_ns)};
+      }
+    }
+    index_.add_gap(gap);
     return numbers[0];
   }
 
@@ -235,6 +300,10 @@ class DirectoryPublisher final : public StampPublisher {
   StampIndex published_;
   IndexCheckpoint checkpoint_;
   std::map<std::uint64_t, WriterFollower> followers_;
+  std::vector<std::string> start_warnings_;
+  std::int64_t watermark_delay_ns_ = 0;
+  /// The host's watermark before the last scan that found every writer.
+  std::int64_t new_writer_watermark_ns_ = stamp_format::kNoTimeNs;
   std::uint64_t update_count_ = 0;
   std::int64_t pruning_time_ns_ = stamp_format::kNoTimeNs;
 };

@@ -14,6 +14,7 @@ struct PublisherOptions {
   /// For a new index: the directory has every event of the host from this time on. Earlier times
   /// are a gap.
   std::int64_t start_ns = stamp_format::kNoTimeNs;
+  std::int64_t watermark_delay_ns = 0;  ///< By which the host's watermark precedes its estimate.
 };
 
 struct PublicationReport {
@@ -24,7 +25,8 @@ struct PublicationReport {
 /// Indexes the stamp files of one directory, in its subdirectory "curlew-index".
 class StampPublisher {
  public:
-  /// Continues an existing index. Fails if another publisher has the directory.
+  /// Continues an existing index, unless it is a copy, as from a backup. Fails if another publisher
+  /// has the directory.
   [[nodiscard]] static Result<std::unique_ptr<StampPublisher>> open(
       const std::filesystem::path& directory, const PublisherOptions& options);
 

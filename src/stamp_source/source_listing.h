@@ -74,7 +74,8 @@ struct LateChange {
 /// What one source has for one interval.
 struct SourceListing {
   ListingVersion version;
-  /// The source expects no further event before this time. It never decreases within an index.
+  /// The source expects no further event before this time. Within an index, it decreases only
+  /// after a wrong estimate, and then with a late change.
   std::int64_t watermark_ns = stamp_format::kNoTimeNs;
   std::int64_t max_time_ns = stamp_format::kNoTimeNs;  ///< Of all listed events, at any time.
   /// Events of the interval may be lost for good: it precedes the index, as after a restart with an

@@ -5,11 +5,9 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <set>
 
 #include "stamp_format/file_name.h"
 #include "stamp_source/stamp_index.h"
-#include "stamp_writer/output_file.h"
 
 namespace curlew {
 
@@ -171,6 +169,43 @@ Result<std::optional<LocatedBlock>> LocalStampFile::find_last_block(std::uint64_
   return last;
 }
 
+Result<std::set<std::string>> StampDirectory::list_names() {
+  std::set<std::string> names;
+  std::error_code error;
+  // A pass can miss both names of a file that is renamed during it, but a file is renamed once. So
+  // there are two, and two after the one that finds a new registration.
+  for (int pass = 0, pass_count = 2; pass < pass_count && !error; ++pass) {
+    for (std::filesystem::directory_iterator entry(path_, error), end; !error && entry != end;
+         entry.increment(error)) {
+      if (std::string name = entry->path().filename(); is_published_name(name)) {
+        names.insert(std::move(name));
+      } else if (std::uint64_t writer_id = 0; pass == 0 && name.starts_with(kRegistrationPrefix)) {
+        std::from_chars(name.data() + kRegistrationPrefix.size(), name.data() + name.size(),
+                        writer_id, 16);
+        if (name == format_registration_name(writer_id) &&
+            registered_writers_.insert(writer_id).second) {
+          pass_count = 3;
+        }
+      }
+    }
+  }
+  if (error) {
+    return make_failure("{}: cannot list the directory: {}", path_.string(), error.message());
+  }
+  return names;
+}
+
+bool StampDirectory::remove_registration(std::uint64_t writer_id) {
+  if (registered_writers_.contains(writer_id)) {
+    if ((::unlink((path_ / format_registration_name(writer_id)).c_str()) != 0 && errno != ENOENT) ||
+        !sync_directory(path_)) {
+      return false;
+    }
+    registered_writers_.erase(writer_id);
+  }
+  return true;
+}
+
 Result<> StampDirectory::scan_files() {
   // A second change within the resolution of the file system's times leaves the time the same.
   constexpr std::chrono::seconds kTimeResolution{2};
@@ -183,20 +218,7 @@ Result<> StampDirectory::scan_files() {
     return {};
   }
   is_scan_final_ = false;
-  // A pass can miss both names of a file that is renamed during it, but a file is renamed once.
-  std::set<std::string> names;
-  for (int pass = 0; pass < 2 && !error; ++pass) {
-    for (std::filesystem::directory_iterator entry(path_, error), end; !error && entry != end;
-         entry.increment(error)) {
-      if (std::string name = entry->path().filename();
-          name.ends_with(".stamps") && !name.starts_with('.')) {
-        names.insert(std::move(name));
-      }
-    }
-  }
-  if (error) {
-    return make_failure("{}: cannot list the directory: {}", path_.string(), error.message());
-  }
+  CURLEW_ASSIGN_OR_RETURN(const std::set<std::string> names, list_names());
   // Only a rotated file's name is never reused.
   std::map<std::string, FileHeader> known_headers;
   for (auto& [id, file] : std::exchange(files_, {})) {

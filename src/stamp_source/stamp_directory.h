@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -74,16 +75,25 @@ class StampDirectory {
 
   [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
   [[nodiscard]] const std::map<StampFileId, ListedFile>& get_files() const { return files_; }
+  /// Each of these writers locks its files, and created its first one before the scan.
+  [[nodiscard]] const std::set<std::uint64_t>& get_registered_writers() const {
+    return registered_writers_;
+  }
+  /// Returns false if the registration remains.
+  [[nodiscard]] bool remove_registration(std::uint64_t writer_id);
   /// Returns a message for each file with a stamp file's name whose header cannot be read.
   [[nodiscard]] const std::vector<std::string>& get_problems() const { return problems_; }
 
  private:
+  /// Returns the names of the stamp files, and updates `registered_writers_`.
+  Result<std::set<std::string>> list_names();
   /// Adds the file to `files_` or to `problems_`.
   void add_file(const std::string& name,
                 const std::map<std::string, stamp_format::FileHeader>& known);
 
   std::filesystem::path path_;
   std::map<StampFileId, ListedFile> files_;
+  std::set<std::uint64_t> registered_writers_;
   std::vector<std::string> problems_;
   std::filesystem::file_time_type change_time_;
   std::chrono::steady_clock::time_point change_seen_time_;

@@ -63,7 +63,7 @@ std::string format_page_name(std::int64_t page_number) {
 }
 
 bool is_stamp_file_name(std::string_view name) {
-  return name.ends_with(".stamps") && !name.starts_with('.') && name.size() <= NAME_MAX &&
+  return is_published_name(name) && name.size() <= NAME_MAX &&
          std::ranges::none_of(name, [](char character) {
            return character == '/' || character == '\\' || is_control_character(character);
          });

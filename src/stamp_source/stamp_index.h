@@ -7,6 +7,7 @@
 #include "common/byte_stream.h"
 #include "common/result.h"
 #include "stamp_source/source_listing.h"
+#include "stamp_writer/writer_registration.h"
 
 // A source's index maps cells of time to byte ranges of its files. The listing has the recent
 // entries, and pages have the older ones.
@@ -17,7 +18,6 @@
 
 namespace curlew {
 
-inline constexpr const char* kIndexDirectoryName = "curlew-index";
 inline constexpr const char* kListingName = "listing";
 inline constexpr std::size_t kMaxIndexFileSize = std::size_t{1} << 20;
 inline constexpr std::int64_t kPageCellCount = 300;

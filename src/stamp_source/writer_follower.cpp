@@ -14,6 +14,10 @@ namespace {
 
 /// Covers the delay between a watermark and the events that preceded it.
 constexpr std::int64_t kGapMarginNs = 1'000'000'000;
+/// An event this far ahead of the host's time does not extend a gap.
+constexpr std::int64_t kMaxGapLeadNs = 60'000'000'000;
+/// A writer that is not known to lock its files is dead once its watermark lags by this much.
+constexpr std::int64_t kUnlockedWriterTimeoutNs = 5'000'000'000;
 
 /// An event can overlap those within this time of it, so their slices need it too.
 std::int64_t get_index_margin_ns(const BlockHeader& header) {
@@ -100,6 +104,9 @@ const ListedFile* WriterFollower::find_file(const IndexUpdate& update,
 }
 
 Result<bool> WriterFollower::index_new_blocks(IndexUpdate& update) {
+  if (position_.watermark_ns > update.max_watermark_ns) {
+    position_.watermark_ns = update.index.watermark_ns;
+  }
   while (position_.state != State::kClosed) {
     const ListedFile* listed = find_file(update, position_.file_index);
     if (!file_ && listed != nullptr && listed->header.file_index == position_.file_index) {
@@ -107,6 +114,7 @@ Result<bool> WriterFollower::index_new_blocks(IndexUpdate& update) {
     }
     const bool has_successor = find_file(update, position_.file_index + 1) != nullptr;
     const bool is_alive = !has_successor && file_ && file_->is_writer_alive();
+    uses_lock_ |= is_alive || update.directory.get_registered_writers().contains(writer_id_);
     if (file_) {
       CURLEW_ASSIGN_OR_RETURN(const bool is_at_end, index_file(update, is_alive));
       if (position_.state == State::kClosed) {
@@ -121,10 +129,19 @@ Result<bool> WriterFollower::index_new_blocks(IndexUpdate& update) {
       CURLEW_RETURN_IF_ERROR(update.directory.scan_files());
     }
     const ListedFile* const next = find_file(update, position_.file_index + 1);
+    if (!update.directory.get_problems().empty() &&
+        (!file_ || next == nullptr || next->header.file_index != position_.file_index + 1)) {
+      return false;  // The missing file may only be unreadable.
+    }
     if (next == nullptr) {
       if (update.host_watermark_ns == kNoTimeNs && (!file_ || position_.is_in_gap) &&
           position_.state != State::kDead) {
         return false;  // The gap extends to the current time, which is unknown.
+      }
+      if (file_ && !uses_lock_ &&
+          update.host_watermark_ns <
+              add_saturating(position_.watermark_ns, kUnlockedWriterTimeoutNs)) {
+        return false;
       }
       record_death(update);
       break;
@@ -133,6 +150,15 @@ Result<bool> WriterFollower::index_new_blocks(IndexUpdate& update) {
   }
   file_.reset();
   return true;
+}
+
+bool WriterFollower::raise_watermark(const IndexUpdate& update, const BlockHeader& header) {
+  const bool is_plausible = header.watermark_ns <= update.max_watermark_ns;
+  if (is_plausible && !position_.is_in_gap) {
+    position_.watermark_ns = std::max(
+        position_.watermark_ns, add_saturating(header.watermark_ns, -get_index_margin_ns(header)));
+  }
+  return is_plausible;
 }
 
 void WriterFollower::begin_next_file(IndexUpdate& update, const ListedFile& next) {
@@ -156,23 +182,25 @@ Result<bool> WriterFollower::index_file(IndexUpdate& update, bool is_alive) {
   const bool is_final = !is_alive || (last && last->header.kind != BlockKind::kOrdinary);
   if (is_final) {
     CURLEW_RETURN_IF_ERROR(file_->sync_file());
-    CURLEW_ASSIGN_OR_RETURN(const bool is_at_end, index_blocks(update, size));
+    CURLEW_ASSIGN_OR_RETURN(const bool is_at_end, index_blocks(update, size, size));
     seen_size_ = is_at_end ? size : 0;
     return is_at_end;
   }
   position_.state = State::kReading;
   if (last) {
-    CURLEW_ASSIGN_OR_RETURN(const bool is_at_end, index_blocks(update, last->header.synced_size));
-    if (is_at_end && !position_.is_in_gap) {
-      position_.watermark_ns =
-          std::max(position_.watermark_ns,
-                   add_saturating(last->header.watermark_ns, -get_index_margin_ns(last->header)));
+    CURLEW_ASSIGN_OR_RETURN(const bool is_at_end,
+                            index_blocks(update, last->header.synced_size, size));
+    if (is_at_end && !raise_watermark(update, last->header)) {
+      update.warnings.push_back(fmt::format(
+          "{}: the writer's watermark is in the future, so the watermark cannot advance",
+          file_->get_file().name));
     }
   }
   return false;
 }
 
-Result<bool> WriterFollower::index_blocks(IndexUpdate& update, std::uint64_t end_offset) {
+Result<bool> WriterFollower::index_blocks(IndexUpdate& update, std::uint64_t end_offset,
+                                          std::uint64_t size) {
   const ListedFile& file = file_->get_file();
   while (position_.offset < end_offset) {
     if (update.remaining_entry_count <= 0) {
@@ -195,8 +223,7 @@ Result<bool> WriterFollower::index_blocks(IndexUpdate& update, std::uint64_t end
       }
       continue;
     }
-    // Without a later block, this is the partial write of a writer that has died.
-    CURLEW_ASSIGN_OR_RETURN(const std::uint64_t size, file_->read_size());
+    // Without a later block, this is a partial write.
     CURLEW_ASSIGN_OR_RETURN(const auto next, file_->find_next_block(block.offset + 1, size));
     if (!next) {
       break;
@@ -251,10 +278,7 @@ Result<bool> WriterFollower::index_block(IndexUpdate& update, const LocatedBlock
   }
   position_.offset = block.get_end_offset();
   position_.counter_event_count = header.totals.counter_event_count;
-  if (!position_.is_in_gap) {
-    position_.watermark_ns =
-        std::max(position_.watermark_ns, add_saturating(header.watermark_ns, -margin_ns));
-  }
+  raise_watermark(update, header);
   if (header.kind == BlockKind::kEndOfSeries) {
     end_gap(update, add_saturating(update.host_watermark_ns, kGapMarginNs));
     position_.state = State::kClosed;
@@ -315,6 +339,7 @@ void WriterFollower::begin_gap(IndexUpdate& update, std::string_view cause) {
 
 void WriterFollower::end_gap(IndexUpdate& update, std::int64_t end_ns) {
   if (std::exchange(position_.is_in_gap, false)) {
+    end_ns = std::min(end_ns, add_saturating(update.max_watermark_ns, kMaxGapLeadNs));
     update.add_gap(
         {position_.watermark_ns, std::max(end_ns, add_saturating(position_.watermark_ns, 1))});
   }

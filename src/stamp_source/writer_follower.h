@@ -14,6 +14,8 @@ struct IndexUpdate {
   StampIndex& index;
   StampDirectory& directory;
   std::int64_t host_watermark_ns = stamp_format::kNoTimeNs;
+  /// A higher watermark came from a wrong estimate.
+  std::int64_t max_watermark_ns = stamp_format::kNoTimeNs;
   /// Limits the entries that the update adds, and so the listing's size.
   std::int64_t remaining_entry_count = 0;
   std::vector<StreamInterval> late_intervals;
@@ -43,8 +45,8 @@ class WriterFollower {
  private:
   /// Returns whether the current file is indexed to its final size.
   Result<bool> index_file(IndexUpdate& update, bool is_alive);
-  /// Returns whether the position has reached `end_offset`, or the file's last whole block.
-  Result<bool> index_blocks(IndexUpdate& update, std::uint64_t end_offset);
+  /// Returns whether the position has reached `end_offset`, or the last whole block of `size`.
+  Result<bool> index_blocks(IndexUpdate& update, std::uint64_t end_offset, std::uint64_t size);
   /// These return false if the events cannot be placed yet.
   Result<bool> index_block(IndexUpdate& update, const stamp_format::LocatedBlock& block,
                            stamp_format::Bytes payload);
@@ -53,6 +55,8 @@ class WriterFollower {
   /// Returns the writer's first file whose index is at least `file_index`, or null.
   [[nodiscard]] const ListedFile* find_file(const IndexUpdate& update,
                                             std::uint64_t file_index) const;
+  /// Returns false if the block's watermark is ahead of the host's time.
+  bool raise_watermark(const IndexUpdate& update, const stamp_format::BlockHeader& header);
   void begin_next_file(IndexUpdate& update, const ListedFile& next);
   void begin_gap(IndexUpdate& update, std::string_view cause);
   void end_gap(IndexUpdate& update, std::int64_t end_ns);
@@ -62,6 +66,7 @@ class WriterFollower {
   WriterPosition position_;
   /// Stays open, so that the lock is visible even if the file is moved away.
   std::optional<LocalStampFile> file_;
+  bool uses_lock_ = false;       ///< The writer is known to lock its files.
   std::uint64_t seen_size_ = 0;  ///< Of the current file when it was last indexed to its end.
 };
 

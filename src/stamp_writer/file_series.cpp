@@ -12,6 +12,7 @@
 
 #include "client/counter_source.h"
 #include "stamp_writer/errno_check.h"
+#include "stamp_writer/writer_registration.h"
 
 namespace curlew {
 namespace {
@@ -71,6 +72,9 @@ void FileSeries::open_file() {
   encoder_.emplace(header);
   try {
     file->write_bytes(encoder_->take_bytes());
+    if (header.file_index == 0) {
+      file->register_writer(header.writer_id);
+    }
   } catch (const std::system_error&) {
     file->remove_file();
     throw;
@@ -181,6 +185,11 @@ void FileSeries::record_progress(std::int64_t watermark_ns) {
     synced_file->sync_file();
   }
   run_write([&] {
+    // A file's watermark never decreases, but the next file need not repeat a wrong one.
+    if (watermark_ns != stamp_format::kNoTimeNs &&
+        watermark_ns + kMaxWatermarkLeadNs < watermark_ns_) {
+      watermark_ns_ = watermark_ns;
+    }
     if (synced_file || watermark_ns > watermark_ns_) {
       if (!has_space(0)) {
         rotate_file();

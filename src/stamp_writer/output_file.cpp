@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "stamp_writer/errno_check.h"
+#include "stamp_writer/writer_registration.h"
 
 namespace curlew {
 
@@ -28,21 +29,29 @@ StampOutputFile::StampOutputFile(const std::filesystem::path& path, FileNumberAl
 }
 
 // A mapping keeps the lock's open file description alive. Unlike a descriptor, it can be excluded
-// from fork(), so a child does not keep a dead writer's lock. Recording does not depend on the
-// lock.
+// from fork(), so a child does not keep a dead writer's lock. Without a mapping, as at the limit of
+// open files, the writer's own descriptor has the lock. Recording does not depend on the lock.
 void StampOutputFile::lock_file() {
   const OwnedDescriptor descriptor = OwnedDescriptor::open_path(path_, O_RDWR | O_NOFOLLOW);
-  struct flock range {};
-  range.l_type = F_WRLCK;
-  range.l_start = kWriterLockOffset;
-  range.l_len = 1;
-  if (::fcntl(descriptor.get_number(), F_OFD_SETLK, &range) != 0) {
-    return;
-  }
   if (void* const address = ::mmap(nullptr, 1, PROT_NONE, MAP_PRIVATE, descriptor.get_number(), 0);
       address != MAP_FAILED) {
     lock_mapping_.reset(address);
     ::madvise(address, 1, MADV_DONTFORK);
+  }
+  struct flock range {};
+  range.l_type = F_WRLCK;
+  range.l_start = kWriterLockOffset;
+  range.l_len = 1;
+  ::fcntl((lock_mapping_ ? descriptor : descriptor_).get_number(), F_OFD_SETLK, &range);
+}
+
+void StampOutputFile::register_writer(std::uint64_t writer_id) const {
+  const std::filesystem::path directory = get_writer_directory(path_);
+  if (is_published_name(path_.filename().native()) &&
+      ::access((directory / kIndexDirectoryName).c_str(), F_OK) == 0) {
+    const OwnedDescriptor registration = OwnedDescriptor::open_path(
+        directory / format_registration_name(writer_id), O_WRONLY | O_CREAT | O_EXCL);
+    check_call(!registration.is_empty());
   }
 }
 

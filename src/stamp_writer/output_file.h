@@ -11,9 +11,6 @@
 
 namespace curlew {
 
-/// The byte of a stamp file that its writer locks. It is past the end of any file.
-inline constexpr std::int64_t kWriterLockOffset = std::int64_t{1} << 62;
-
 /// One stamp file on disk. Every function may block, and throws std::system_error on a failure. One
 /// thread may write while others sync.
 class StampOutputFile {
@@ -35,6 +32,10 @@ class StampOutputFile {
   void publish_file();
 
   void remove_file() const;
+
+  /// Creates the writer's registration, if the directory has a publisher's index. The next
+  /// sync_file() makes it durable.
+  void register_writer(std::uint64_t writer_id) const;
 
  private:
   struct Unmapper {

@@ -1,9 +1,12 @@
+#include <fcntl.h>
 #include <gmock/gmock.h>
+#include <sys/resource.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <fstream>
 
+#include "platform/file_descriptor.h"
 #include "stamp_source/index_codec.h"
 #include "stamp_source/published_directory.h"
 #include "support/fixture_file.h"
@@ -161,6 +164,164 @@ TEST_F(PublisherTest, FileThatWasDeletedWhileThePublisherWasDownIsAGap) {
   EXPECT_TRUE(list_interval(get_second(7)).is_complete(get_second(7)));
 }
 
+TEST_F(PublisherTest, WriterThatWasCreatedAndDeletedWhileThePublisherWasDownIsAGap) {
+  publish(get_time_ns(1));
+  publisher_.reset();
+  {
+    ManualWriter writer(get_path("feed.stamps"));
+    write_seconds(writer, 2, 3);
+    writer.finish_series();
+  }
+  std::filesystem::remove(get_path("feed.stamps"));
+  restart_publisher();
+  EXPECT_THAT(publish(get_time_ns(5)).warnings, ElementsAre(HasSubstr("was removed")));
+  restart_publisher();
+  EXPECT_THAT(publish(get_time_ns(9)).warnings, IsEmpty());
+  EXPECT_TRUE(list_interval(get_second(0)).is_complete(get_second(0)));
+  EXPECT_TRUE(list_interval(get_second(2)).has_gap);
+  EXPECT_TRUE(list_interval(get_second(7)).is_complete(get_second(7)));
+  EXPECT_EQ(std::distance(std::filesystem::directory_iterator(get_path()), {}), 1);
+}
+
+TEST_F(PublisherTest, WriterRegistersOnlyAFileThatIsPublished) {
+  const TemporaryDirectory other;
+  const ManualWriter without_index(other.get_path() / "feed.stamps");
+  const ManualWriter with_other_name(get_path("feed.bin"));
+  EXPECT_EQ(std::distance(std::filesystem::directory_iterator(other.get_path()), {}), 1);
+  EXPECT_THAT(publish(get_time_ns(5)).warnings, IsEmpty());
+}
+
+TEST_F(PublisherTest, OverlappingShortLivedWritersDoNotHoldTheWatermark) {
+  std::unique_ptr<ManualWriter> writer;
+  for (int second = 1; second <= 9; ++second) {
+    writer = std::make_unique<ManualWriter>(get_path(fmt::format("{}.stamps", second)));
+    publish(get_time_ns(second));
+  }
+  EXPECT_EQ(list_interval({}).watermark_ns, get_time_ns(8));
+}
+
+TEST_F(PublisherTest, WriterWithoutTheLockIsAliveUntilItsWatermarkLags) {
+  const TemporaryDirectory other;
+  ManualWriter writer(other.get_path() / "feed.stamps");
+  for (int second = 0; second < 9; ++second) {
+    write_seconds(writer, second, second);
+    std::ofstream(get_path("feed.stamps"))
+        << std::ifstream(other.get_path() / "feed.stamps").rdbuf();
+    EXPECT_THAT(publish(get_time_ns(second + 3)).warnings, IsEmpty());
+    EXPECT_EQ(list_interval({}).watermark_ns, get_time_ns(second + 1));
+  }
+  EXPECT_THAT(publish(get_time_ns(20)).warnings, ElementsAre(HasSubstr("the writer ended")));
+  EXPECT_EQ(list_interval({}).watermark_ns, get_time_ns(20));
+  EXPECT_THAT(list_interval({}).late_changes, IsEmpty());
+}
+
+TEST_F(PublisherTest, WriterLocksItsFileWithoutASpareDescriptor) {
+  // The directory and the file take the two lowest free numbers.
+  const int max_number = [this] {
+    const FileDescriptor first = open_file(get_path(), O_RDONLY).value();
+    return open_file(get_path(), O_RDONLY).value().get();
+  }();
+  rlimit limit{};
+  ASSERT_EQ(::getrlimit(RLIMIT_NOFILE, &limit), 0);
+  const rlimit low_limit{static_cast<rlim_t>(max_number) + 1, limit.rlim_max};
+  const std::filesystem::path path = get_path("feed.stamps");
+  ASSERT_EQ(::setrlimit(RLIMIT_NOFILE, &low_limit), 0);
+  const StampOutputFile file(path, nullptr);
+  ASSERT_EQ(::setrlimit(RLIMIT_NOFILE, &limit), 0);
+  struct flock range {};
+  ASSERT_EQ(::fcntl(open_file(path, O_RDONLY).value().get(), F_OFD_GETLK, &range), 0);
+  EXPECT_EQ(range.l_start, kWriterLockOffset);
+}
+
+TEST_F(PublisherTest, WatermarkFromAnEstimateThatWasFarAheadIsRetracted) {
+  ManualWriter writer(get_path("feed.stamps"), 1 << 16);
+  writer.record_progress(get_time_ns(3600));
+  publish(get_time_ns(3600));
+  write_seconds(writer, 2, 3);
+  EXPECT_THAT(publish(get_time_ns(2)).warnings,
+              ElementsAre(HasSubstr("is lowered"), HasSubstr("is in the future")));
+  publish(get_time_ns(4));
+  EXPECT_EQ(list_interval({}).watermark_ns, get_time_ns(2));
+  EXPECT_TRUE(list_interval({}).late_changes.at(0).interval.overlaps(get_second(100)));
+  // The writer's next file has a correct watermark.
+  write_seconds(writer, 4, 400);
+  publish(get_time_ns(402));
+  EXPECT_EQ(list_interval({}).watermark_ns, get_time_ns(401));
+  EXPECT_THAT(fetch_events({get_time_ns(0), get_time_ns(5)}), ElementsAre(2, 3, 4));
+}
+
+TEST_F(PublisherTest, RestoredBackupGivesANewIndexWithAGapBeforeItsStart) {
+  for (const bool preserves_time : {true, false}) {
+    const TemporaryDirectory backup;
+    const std::filesystem::path listing_path = get_path("curlew-index/listing");
+    publish(get_time_ns(5));
+    std::filesystem::copy(listing_path, backup.get_path());
+    const auto write_time = std::filesystem::last_write_time(listing_path);
+    const std::uint64_t index_id = list_interval({}).version.index_id;
+    publisher_.reset();
+    std::filesystem::copy(backup.get_path() / "listing", listing_path,
+                          std::filesystem::copy_options::overwrite_existing);
+    if (preserves_time) {
+      std::filesystem::last_write_time(listing_path, write_time - std::chrono::hours{1});
+    }
+    restart_publisher(get_time_ns(7));
+    EXPECT_THAT(publish(get_time_ns(9)).warnings, ElementsAre(HasSubstr("is a copy")));
+    EXPECT_NE(list_interval({}).version.index_id, index_id);
+    EXPECT_TRUE(list_interval(get_second(6)).has_gap);
+  }
+}
+
+/// A snapshot of the block device preserves the listing's inode.
+class SnapshotTest : public PublisherTest {
+ protected:
+  SnapshotTest() {
+    publish(get_time_ns(1));
+    std::filesystem::create_hard_link(get_path("curlew-index/listing"), get_path("snapshot"));
+    for (int second = 2; second <= 5; ++second) {
+      publish(get_time_ns(second));
+    }
+    list_interval({});
+    std::filesystem::rename(get_path("snapshot"), get_path("curlew-index/listing"));
+    restart_publisher(get_time_ns(7));
+    publish(get_time_ns(8));
+  }
+};
+
+TEST_F(SnapshotTest, RunningMergerRefusesTheSourceUntilItHasANewIndex) {
+  const auto list_source = [this] {
+    return sources_->list_sources(std::array{std::size_t{0}}, {}, {}, get_distant_deadline())[0];
+  };
+  for (int second = 9; second < 20; ++second) {
+    const auto listing = list_source();
+    ASSERT_FALSE(listing);
+    EXPECT_THAT(listing.error().message, HasSubstr("rolled back"));
+    publish(get_time_ns(second));
+  }
+  std::filesystem::remove_all(get_path("curlew-index"));
+  restart_publisher(get_time_ns(20));
+  publish(get_time_ns(21));
+  EXPECT_TRUE(list_interval(get_second(6)).has_gap);
+}
+
+// Asserts the symptom of journal/bug-stream-source-snapshot.md.
+TEST_F(SnapshotTest, RestartedMergerTakesTheLostTimeAsIdle) {
+  sources_ = SourceSet::create({get_path()}, {}).value();
+  EXPECT_TRUE(list_interval(get_second(6)).is_complete(get_second(6)));
+}
+
+TEST_F(PublisherTest, EventInTheFarFutureDoesNotExtendAGap) {
+  ManualWriter writer(get_path("feed.stamps"));
+  writer.write_events({{1000, get_time_ns(1e9)}});
+  write_seconds(writer, 0, 2);
+  const auto offset =
+      static_cast<std::streamoff>(std::filesystem::file_size(get_path("feed.stamps")));
+  write_seconds(writer, 3, 8);
+  std::fstream(get_path("feed.stamps")).seekp(offset + 115) << "damage";
+  publish(get_time_ns(9));
+  EXPECT_TRUE(list_interval(get_second(3)).has_gap);
+  EXPECT_FALSE(list_interval(get_second(100)).has_gap);
+}
+
 TEST_F(PublisherTest, PagesOfDeletedFilesBecomeAGap) {
   ManualWriter writer(get_path("feed.stamps"));
   write_seconds(writer, 0, 99);
@@ -175,6 +336,7 @@ TEST_F(PublisherTest, PagesOfDeletedFilesBecomeAGap) {
     publish(get_time_ns(200));
   }
   EXPECT_TRUE(list_interval(get_second(5)).has_gap);
+  EXPECT_TRUE(list_interval(get_second(110)).is_complete(get_second(110)));
   EXPECT_FALSE(std::filesystem::exists(
       get_path("curlew-index") / format_page_name(get_page_number(get_cell_number(kStartNs)))));
 }
@@ -188,6 +350,25 @@ TEST_F(PublisherTest, UnreadableFileHoldsTheWatermark) {
   std::filesystem::remove(get_path("old.stamps"));
   publish(get_time_ns(5));
   EXPECT_EQ(list_interval({}).watermark_ns, get_time_ns(5));
+}
+
+TEST_F(PublisherTest, FileThatIsUnreadableForAWhileLeavesNoGap) {
+  ManualWriter writer(get_path("feed.stamps"));
+  write_seconds(writer, 0, 99);
+  publish(get_time_ns(100));
+  std::filesystem::rename(get_path("feed.stamps"), get_path("moved"));
+  std::filesystem::create_directory(get_path("feed.stamps"));
+  restart_publisher();
+  for (int update = 0; update < 100; ++update) {
+    publish(get_time_ns(101));
+  }
+  std::filesystem::remove(get_path("feed.stamps"));
+  std::filesystem::rename(get_path("moved"), get_path("feed.stamps"));
+  write_seconds(writer, 100, 102);
+  publish(get_time_ns(103));
+  const StreamInterval interval{get_time_ns(0), get_time_ns(103)};
+  EXPECT_TRUE(list_interval(interval).is_complete(interval));
+  EXPECT_EQ(fetch_events(interval).size(), 103);
 }
 
 TEST_F(PublisherTest, CounterEventsWaitForTheRefinedReferencePoint) {

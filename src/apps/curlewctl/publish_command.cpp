@@ -47,7 +47,8 @@ Result<int> publish_directory(const PublishOptions& options, const GlobalOptions
       if (!publisher) {
         const std::int64_t start_ns =
             options.since ? options.since->time_since_epoch().count() : time_ns;
-        CURLEW_ASSIGN_OR_RETURN(publisher, StampPublisher::open(options.directory, {start_ns}));
+        CURLEW_ASSIGN_OR_RETURN(
+            publisher, StampPublisher::open(options.directory, {start_ns, options.delay.count()}));
       }
       const std::int64_t watermark_ns =
           (time_ns - options.delay.count()) / kWatermarkStepNs * kWatermarkStepNs;
