@@ -9,7 +9,7 @@
 // sanitizer's runtime is not ready at that point.
 #if defined(__x86_64__) && !defined(__clang__) && !defined(__SANITIZE_THREAD__) && \
     !defined(__SANITIZE_ADDRESS__)
-#define CURLEW_SIMD_CLONES [[gnu::target_clones("avx2", "default")]]
+#define CURLEW_SIMD_CLONES [[gnu::target_clones("arch=x86-64-v3", "default")]]
 #else
 #define CURLEW_SIMD_CLONES
 #endif

@@ -95,21 +95,19 @@ CURLEW_SIMD_CLONES void unpack_bits(const std::uint8_t* input, std::size_t count
 /// Stores the indices of the values with bits above `width`, and returns their number.
 CURLEW_SIMD_CLONES std::size_t find_exceptions(const ColumnValues& column, std::size_t count,
                                                unsigned width, std::uint16_t* indices) {
-  constexpr std::size_t kGroupSize = 16;
-  static_assert(ColumnValues::kMaxCount % kGroupSize == 0);
+  static_assert(ColumnValues::kMaxCount % kWordBitCount == 0);
   std::size_t exception_count = 0;
-  for (std::size_t first = 0; first < count; first += kGroupSize) {
-    Lanes bits{};
-    for (std::size_t index = 0; index < kGroupSize; index += kLaneCount) {
+  for (std::size_t first = 0; first < count; first += kWordBitCount) {
+    Lanes flags{};  // Bit i of a lane is set if value `first` + i is an exception.
+#pragma GCC unroll 16
+    for (std::size_t index = 0; index < kWordBitCount; index += kLaneCount) {
       Lanes lanes;
       load_lanes(&column.values[first + index], lanes);
-      bits |= lanes;
+      flags |= ~reinterpret_cast<Lanes>(lanes >> width == 0) & Lanes{1, 2, 4, 8} << index;
     }
-    if ((bits[0] | bits[1] | bits[2] | bits[3]) >> width != 0) {
-      for (std::size_t index = first; index < first + kGroupSize; ++index) {
-        indices[exception_count] = static_cast<std::uint16_t>(index);
-        exception_count += column.values[index] >> width != 0 ? 1 : 0;
-      }
+    for (std::uint64_t bits = flags[0] | flags[1] | flags[2] | flags[3]; bits != 0;
+         bits &= bits - 1) {
+      indices[exception_count++] = static_cast<std::uint16_t>(first + std::countr_zero(bits));
     }
   }
   return exception_count;

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "common/prefetch.h"
+#include "stamp_format/simd_lanes.h"
 
 namespace curlew {
 namespace {
@@ -12,6 +13,7 @@ namespace {
 constexpr std::size_t kMaxRunCount = stamp_format::kMaxBlockEventCount;
 /// This many events are expanded at a time, in the first-level cache.
 constexpr std::size_t kExpandedCount = 256;
+constexpr std::size_t kBasePrefetchDistance = 16;
 
 // Below a key's prefix is either kUnpackedBit and an index into the unpacked events, or the index
 // of a RunBase, the uncertain flag, and a byte for each distance.
@@ -23,6 +25,49 @@ constexpr std::size_t kMaxBaseCount = kUnpackedBit >> kBaseShift;
 constexpr std::uint32_t kInitialOffset = 0x80;
 
 using stamp_format::PackedEvents;
+
+/// Makes the keys of packed events of one RunBase. `Word` is std::uint64_t, or Lanes for four.
+struct KeyEncoder {
+  /// Sets `excess` to 0 if the distances fit in their bytes. Otherwise `key` is invalid.
+  template <typename Word>
+  [[gnu::always_inline]] void encode_key(const Word& word, Word& key, Word& excess) const {
+    // One subtraction gives both bytes. A borrow, like any excess, shows in the high bytes.
+    const Word bytes = (word >> PackedEvents::kEarliestShift) - reference_distances;
+    excess = bytes & 0xff00'ff00;
+    key = common_bits + (word << kIndexBitCount) +
+          ((word & PackedEvents::kUncertainBit) >> (31 - kFlagShift)) +
+          ((bytes | bytes >> 8) & 0xffff);
+  }
+
+  /// Encodes a prefix of the `words` with times up to `max_offset_ns`, and returns its size. That
+  /// is usually all of them. Overwrites up to `words.size()` keys.
+  [[gnu::always_inline]] std::size_t encode_keys(std::span<const std::uint64_t> words,
+                                                 std::uint64_t max_offset_ns, SortKey* keys) const {
+    const auto is_included = [&](std::size_t index) {
+      return std::size_t{(words[index] & PackedEvents::kTimeMask) <= max_offset_ns};
+    };
+    std::size_t index = 0;
+    for (; index + kLaneCount <= words.size(); index += kLaneCount) {
+      Lanes lanes;
+      Lanes lane_keys;
+      Lanes excess;
+      load_lanes(&words[index], lanes);
+      encode_key(lanes, lane_keys, excess);
+      excess |= __builtin_shufflevector(excess, excess, 2, 3, 0, 1);
+      if ((excess[0] | excess[1]) != 0) [[unlikely]] {
+        break;
+      }
+      store_lanes(lane_keys, keys + index);
+      if (is_included(index + 3) == 0) {
+        return index + is_included(index) + is_included(index + 1) + is_included(index + 2);
+      }
+    }
+    return index;
+  }
+
+  std::uint64_t reference_distances;
+  SortKey common_bits;
+};
 
 }  // namespace
 
@@ -64,28 +109,22 @@ bool RangeSorter::gather_into_keys(SourceCursor& cursor, std::int64_t max_time_n
                     static_cast<std::uint32_t>(stamp.time_ns - stamp.earliest_ns) - kInitialOffset,
                     static_cast<std::uint32_t>(stamp.latest_ns - stamp.time_ns) - kInitialOffset,
                     cursor.source_index, kHasIdWords});
-  // One subtraction gives both bytes. A borrow, like any excess, shows in the high bytes.
-  const auto get_distances = [](std::uint64_t word) {
-    return static_cast<std::uint32_t>(word >> PackedEvents::kEarliestShift);
-  };
-  const std::uint32_t reference = get_distances(*first) - (kInitialOffset << 16 | kInitialOffset);
+  const KeyEncoder encoder{
+      (*first >> PackedEvents::kEarliestShift) - (kInitialOffset << 16 | kInitialOffset),
+      ((base.time_ns - scale_.min_time_ns) << kIndexBitCount) + base_bits};
   const std::uint64_t max_offset_ns = max_time_ns - base.time_ns;
-  const SortKey common_bits = ((base.time_ns - scale_.min_time_ns) << kIndexBitCount) + base_bits;
   SortKey* const first_key = keys_.data() + gathered_count_;
-  SortKey* key = first_key;
-  const std::uint64_t* words = first;
-  bool needs_base = false;
+  const std::size_t count =
+      kHasIdWords ? 0 : encoder.encode_keys({first, end}, max_offset_ns, first_key);
+  SortKey* key = first_key + count;
+  const std::uint64_t* words = first + count;
+  std::uint64_t excess = 0;
   for (; words != end && (*words & PackedEvents::kTimeMask) <= max_offset_ns;
-       words += kHasIdWords ? 2 : 1) {
-    const std::uint64_t word = *words;
-    const std::uint32_t bytes = get_distances(word) - reference;
-    if ((bytes & 0xff00'ff00) != 0) [[unlikely]] {
-      needs_base = true;
+       words += kHasIdWords ? 2 : 1, ++key) {
+    encoder.encode_key(std::uint64_t{*words}, *key, excess);
+    if (excess != 0) [[unlikely]] {
       break;
     }
-    *key++ = common_bits + (word << kIndexBitCount) +
-             ((word & PackedEvents::kUncertainBit) >> (31 - kFlagShift)) +
-             static_cast<std::uint16_t>(bytes | bytes >> 8);
     if constexpr (kHasIdWords) {
       event_ids_.push_back(words[1]);
     }
@@ -93,7 +132,7 @@ bool RangeSorter::gather_into_keys(SourceCursor& cursor, std::int64_t max_time_n
   run.next_id += (key - first_key) * run.id_step;
   run.next = reinterpret_cast<const std::byte*>(words);
   gathered_count_ += key - first_key;
-  return needs_base;
+  return excess != 0;
 }
 
 void RangeSorter::add_unpacked_key(std::int64_t time_ns) {
@@ -158,7 +197,7 @@ void RangeSorter::gather_run(SourceCursor& cursor, std::int64_t max_time_ns) {
   }
 }
 
-[[gnu::flatten]] void RangeSorter::gather_events(std::size_t first_index, std::size_t end_index,
+CURLEW_SIMD_CLONES [[gnu::flatten]] void RangeSorter::gather_events(std::size_t first_index, std::size_t end_index,
                                                  std::int64_t max_time_ns) {
   constexpr std::size_t kPrefetchDistance = 6;
   for (std::size_t index = first_index; index < end_index; ++index) {
@@ -212,26 +251,35 @@ void RangeSorter::sort_range(std::int64_t min_time_ns, const EventKey& last_key,
       scale_, [this](std::uint32_t index) { return unpacked_events_[index].get_time_ns(); });
 }
 
-void RangeSorter::expand_events(const SortKey* keys, std::span<StampedEvent> events) {
+template <bool kIsUniform>
+void RangeSorter::expand_events(const SortKey* keys, std::span<StampedEvent> events,
+                                const StampedEvent* destination) {
   RunBase* const bases = bases_.data();
+  const auto get_base_index = [](SortKey key) { return key >> kBaseShift & (kMaxBaseCount - 1); };
   std::array<StampedEvent*, kExpandedCount> lookups;
   std::size_t lookup_count = 0;
   const std::uint64_t min_time_ns = scale_.min_time_ns;
   for (StampedEvent& event : events) {
+    __builtin_prefetch(destination++, 1);
+    if constexpr (kIsUniform) {
+      __builtin_prefetch(bases + get_base_index(keys[kBasePrefetchDistance]), 1);
+    }
     const SortKey key = *keys++;
-    if ((key & kUnpackedBit) != 0) {
+    if (!kIsUniform && (key & kUnpackedBit) != 0) {
       event = unpacked_events_[get_event_index(key)];
       continue;
     }
-    RunBase& base = bases[key >> kBaseShift & (kMaxBaseCount - 1)];
+    RunBase& base = bases[get_base_index(key)];
     const std::uint64_t time_ns = min_time_ns + (key >> kIndexBitCount);
     const std::uint32_t earliest_distance_ns =
         base.earliest_distance_ns + static_cast<std::uint8_t>(key);
     const std::uint32_t latest_distance_ns =
         base.latest_distance_ns + static_cast<std::uint8_t>(key >> 8);
     const std::uint64_t next_id = std::exchange(base.next_id, base.next_id + base.id_step);
-    lookups[lookup_count] = &event;
-    lookup_count += base.has_id_words ? 1 : 0;
+    if constexpr (!kIsUniform) {
+      lookups[lookup_count] = &event;
+      lookup_count += base.has_id_words ? 1 : 0;
+    }
     const std::uint64_t attributes = base.source_index | StampedEvent::kSynchronizedBit |
                                      (key >> kFlagShift & 1) * StampedEvent::kUncertainBit;
     event.payload = next_id;
@@ -256,7 +304,13 @@ EventBatch RangeSorter::take_batch(std::size_t max_count) {
   while (batch.events.size() < count) {
     const auto events =
         std::span(buffer).first(std::min(buffer.size(), count - batch.events.size()));
-    expand_events(sorted_keys_.data(), events);
+    const StampedEvent* const destination = batch.events.data() + batch.events.size();
+    if (unpacked_events_.empty() && event_ids_.empty() &&
+        sorted_keys_.size() >= events.size() + kBasePrefetchDistance) {
+      expand_events<true>(sorted_keys_.data(), events, destination);
+    } else {
+      expand_events<false>(sorted_keys_.data(), events, destination);
+    }
     batch.events.insert(batch.events.end(), events.begin(), events.end());
     sorted_keys_ = sorted_keys_.subspan(events.size());
   }

@@ -73,7 +73,11 @@ class RangeSorter {
   void copy_unpacked_run(SourceCursor& cursor, std::int64_t max_time_ns);
   /// For the last element of `unpacked_events_`.
   void add_unpacked_key(std::int64_t time_ns);
-  void expand_events(const SortKey* keys, std::span<StampedEvent> events);
+  /// Prefetches `destination`, to which the caller copies `events`. `kIsUniform` requires that the
+  /// range has no unpacked event or identifier word, and kBasePrefetchDistance further keys.
+  template <bool kIsUniform>
+  void expand_events(const SortKey* keys, std::span<StampedEvent> events,
+                     const StampedEvent* destination);
 
   std::span<const MergeSource> sources_;
   std::vector<SourceCursor> cursors_;

@@ -14,6 +14,7 @@ CURLEW_SIMD_CLONES void split_into_columns(std::span<const StampedEvent> events,
                                            slice_format::ChunkColumns& columns,
                                            std::size_t first_index) {
   using namespace slice_format;
+  constexpr std::size_t kPrefetchDistance = 16;
   const auto make_row = [&](std::size_t index, Lanes & row) __attribute__((always_inline)) {
     const std::uint64_t attributes = events[index].get_attribute_bits();
     FileState* const file = files + static_cast<std::uint32_t>(attributes);
@@ -36,6 +37,11 @@ CURLEW_SIMD_CLONES void split_into_columns(std::span<const StampedEvent> events,
     Lanes second;
     Lanes third;
     Lanes fourth;
+    if (index + kPrefetchDistance + kLaneCount <= events.size()) {
+      for (const StampedEvent& later : events.subspan(index + kPrefetchDistance, kLaneCount)) {
+        __builtin_prefetch(files + later.source_index, 1);
+      }
+    }
     make_row(index, first);
     make_row(index + 1, second);
     make_row(index + 2, third);

@@ -4,28 +4,69 @@
 #include <cstring>
 #include <numeric>
 
+#include "stamp_format/simd_lanes.h"
+
 namespace curlew {
 namespace {
 
 /// Up to this many events are sorted by comparison.
 constexpr std::size_t kMaxComparedCount = 32;
 
-/// A stable counting sort by `bit_count` bits of the prefix, from `first_bit` on.
-void sort_by_digit(std::span<const SortKey> input, SortKey* output, unsigned first_bit,
-                   unsigned bit_count) {
-  std::array<std::uint32_t, std::size_t{1} << kMaxDigitBitCount> storage;
-  const auto offsets = std::span(storage).first(std::size_t{1} << bit_count);
-  const auto get_digit = [&](SortKey key) {
-    return key >> (kIndexBitCount + first_bit) & (offsets.size() - 1);
-  };
-  std::ranges::fill(offsets, 0);
-  for (const SortKey key : input) {
-    ++offsets[get_digit(key)];
+/// One pass of a stable counting sort, by `bit_count` bits of the prefix from `first_bit` on.
+class DigitSort {
+ public:
+  DigitSort(unsigned first_bit, unsigned bit_count, std::uint32_t* offsets)
+      : offsets_(offsets),
+        shift_(kIndexBitCount + first_bit),
+        mask_((SortKey{1} << bit_count) - 1) {
+    std::fill_n(offsets_, mask_ + 1, 0);
   }
-  std::exclusive_scan(offsets.begin(), offsets.end(), offsets.begin(), 0U);
-  for (const SortKey key : input) {
-    output[offsets[get_digit(key)]++] = key;
+
+  void count_key(SortKey key) const { ++offsets_[key >> shift_ & mask_]; }
+
+  /// Requires count_key() for each element of `input`.
+  [[gnu::always_inline]] void move_keys(std::span<const SortKey> input, SortKey* output) const {
+    constexpr std::uintptr_t kCacheLineSize = 64;
+    const DigitSort sort = *this;  // The stores cannot change a copy.
+    std::exclusive_scan(offsets_, offsets_ + mask_ + 1, offsets_, 0U);
+#pragma GCC unroll 4
+    for (const SortKey key : input) {
+      SortKey* const target = output + sort.offsets_[key >> sort.shift_ & sort.mask_]++;
+      *target = key;
+      // Stores complete in order, so their cache misses would not overlap.
+      // NOLINTNEXTLINE(performance-no-int-to-ptr): the address can be past the array's end.
+      __builtin_prefetch(reinterpret_cast<void*>(std::uintptr_t(target) + kCacheLineSize), 1);
+    }
   }
+
+ private:
+  std::uint32_t* offsets_;
+  unsigned shift_;
+  SortKey mask_;
+};
+
+/// Sorts `keys` by their prefixes. The result is in `scratch` if the prefix has only one digit.
+CURLEW_SIMD_CLONES void sort_by_prefix(std::span<SortKey> keys, std::span<SortKey> scratch,
+                                       const TimeScale& scale) {
+  // Each of two digits has at most half of the prefix, rounded up.
+  static_assert(kMaxPrefixBitCount / 2 + 2 <= kMaxDigitBitCount);
+  std::array<std::uint32_t, std::size_t{1} << kMaxDigitBitCount> offsets;
+  const unsigned high_bit_count = scale.bit_count - scale.low_bit_count;
+  const DigitSort high(scale.low_bit_count, high_bit_count, offsets.data());
+  if (scale.low_bit_count == 0) {
+    for (const SortKey key : keys) {
+      high.count_key(key);
+    }
+    high.move_keys(keys, scratch.data());
+    return;
+  }
+  const DigitSort low(0, scale.low_bit_count, &offsets[std::size_t{1} << high_bit_count]);
+  for (const SortKey key : keys) {
+    low.count_key(key);
+    high.count_key(key);
+  }
+  low.move_keys(keys, scratch.data());
+  high.move_keys(scratch, keys.data());
 }
 
 }  // namespace
@@ -33,12 +74,8 @@ void sort_by_digit(std::span<const SortKey> input, SortKey* output, unsigned fir
 // NOLINTNEXTLINE(misc-no-recursion): each level consumes at least twelve of the 64 bits of a time.
 std::span<SortKey> sort_keys(std::span<SortKey> keys, std::span<SortKey> scratch,
                              const TimeScale& scale, const TimeFunction& get_event_time_ns) {
-  if (scale.low_bit_count > 0) {
-    sort_by_digit(keys, scratch.data(), 0, scale.low_bit_count);
-    std::swap(keys, scratch);
-  }
-  if (scale.bit_count > 0) {
-    sort_by_digit(keys, scratch.data(), scale.low_bit_count, scale.bit_count - scale.low_bit_count);
+  sort_by_prefix(keys, scratch, scale);
+  if (scale.low_bit_count == 0) {
     std::swap(keys, scratch);
   }
   const auto get_time_ns = [&](SortKey key) { return get_event_time_ns(get_event_index(key)); };

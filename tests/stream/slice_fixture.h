@@ -13,7 +13,7 @@ namespace curlew {
     if (offset > bytes.size() || buffer.size() > bytes.size() - offset) {
       return make_failure("the read of {} bytes at {} is out of range", buffer.size(), offset);
     }
-    std::ranges::copy(as_bytes(std::span(bytes).subspan(offset, buffer.size())), buffer.begin());
+    bytes.copy(reinterpret_cast<char*>(buffer.data()), buffer.size(), offset);
     return {};
   };
 }
