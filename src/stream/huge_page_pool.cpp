@@ -55,9 +55,8 @@ class SharedPool final : public std::pmr::memory_resource {
 
 }  // namespace
 
-std::pmr::memory_resource* get_huge_page_pool() {
-  static auto* const pool = new SharedPool;  // Other threads can outlive the static destructors.
-  return pool;
+std::unique_ptr<std::pmr::memory_resource> make_huge_page_pool() {
+  return std::make_unique<SharedPool>();
 }
 
 }  // namespace curlew

@@ -17,8 +17,10 @@ constexpr std::size_t kPackedEventCharge = sizeof(StampedEvent);
 }  // namespace
 
 MergeSource::MergeSource(std::unique_ptr<StampReader> reader, const MergeOptions& options,
-                         std::size_t max_reorder_byte_count, ScratchFile& scratch_file)
+                         std::size_t max_reorder_byte_count, ScratchFile& scratch_file,
+                         std::pmr::memory_resource& pool)
     : reader_(std::move(reader)),
+      packed_(pool),
       spilled_runs_(scratch_file),
       max_reorder_byte_count_(max_reorder_byte_count),
       options_(options) {}
@@ -221,32 +223,31 @@ bool MergeSource::read_packed_events() {
   if (consumed_count_ < buffer_.events.size() || !spilled_runs_.is_empty() || has_reader_ended_) {
     return false;
   }
-  std::optional<stamp_format::PackedEvents> events = reader_->read_packed_events();
-  if (!events) {
+  stamp_format::PackedEvents events = packed_.make_events();
+  if (!reader_->read_packed_events(events)) {
     return false;
   }
   std::size_t begin_index = 0;
-  std::size_t end_index = events->get_count();
+  std::size_t end_index = events.get_count();
   std::int64_t earliest_ns = TimeSlice::kMaxNs;
-  for (; end_index > 0 && events->get_time_ns(end_index - 1) > options_.slice.last_ns;
-       --end_index) {
-    earliest_ns = std::min(earliest_ns, events->get_stamp(end_index - 1).earliest_ns);
+  for (; end_index > 0 && events.get_time_ns(end_index - 1) > options_.slice.last_ns; --end_index) {
+    earliest_ns = std::min(earliest_ns, events.get_stamp(end_index - 1).earliest_ns);
   }
   std::int64_t latest_ns = TimeSlice::kMinNs;
-  for (; begin_index < end_index && events->get_time_ns(begin_index) < options_.slice.first_ns;
+  for (; begin_index < end_index && events.get_time_ns(begin_index) < options_.slice.first_ns;
        ++begin_index) {
-    latest_ns = std::max(latest_ns, events->get_stamp(begin_index).latest_ns);
+    latest_ns = std::max(latest_ns, events.get_stamp(begin_index).latest_ns);
   }
   SourceSummary& summary = reader_->get_summary();
-  summary.event_count -= events->get_count() - (end_index - begin_index);
-  if (end_index < events->get_count()) {
+  summary.event_count -= events.get_count() - (end_index - begin_index);
+  if (end_index < events.get_count()) {
     outside_ends_.earliest_after.add_end(earliest_ns, 0);
   }
   if (begin_index > 0) {
     outside_ends_.latest_before.add_end(latest_ns, 0);
     summary.slice_predecessor = SlicePredecessor::kTimed;
   }
-  packed_.push_packed(std::move(*events), begin_index, end_index);
+  packed_.push_packed(std::move(events), begin_index, end_index);
   return true;
 }
 

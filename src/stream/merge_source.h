@@ -14,10 +14,11 @@ namespace curlew {
 /// They are those of `packed_`, and then those of `buffer_`.
 class MergeSource {
  public:
-  /// Past `max_reorder_byte_count`, events that wait for late ones move to `scratch_file`. It and
-  /// `options` must outlive the source.
+  /// Past `max_reorder_byte_count`, events that wait for late ones move to `scratch_file`. It,
+  /// `options` and `pool` must outlive the source.
   MergeSource(std::unique_ptr<StampReader> reader, const MergeOptions& options,
-              std::size_t max_reorder_byte_count, ScratchFile& scratch_file);
+              std::size_t max_reorder_byte_count, ScratchFile& scratch_file,
+              std::pmr::memory_resource& pool);
 
   /// As StampReader::seek_slice(). A defect ends the input.
   [[nodiscard]] Result<> seek_slice(std::uint64_t max_bound_ns);

@@ -10,15 +10,15 @@ namespace {
 
 using stamp_format::PackedEvents;
 
-/// Returns the longest prefix of `events` that one PackedEvents can hold.
-PackedEvents pack_prefix(std::span<const StampedEvent> events) {
+/// Returns `packed`, which is empty, with the longest prefix of `events` that it can hold.
+PackedEvents pack_prefix(std::span<const StampedEvent> events, PackedEvents packed) {
   std::array<std::uint64_t, stamp_format::kMaxBlockEventCount> words;
   events = events.first(std::min(events.size(), words.size()));
   const Stamp first = events[0].stamp;
   if (std::max(get_distance_ns(first.earliest_ns, first.time_ns),
                get_distance_ns(first.time_ns, first.latest_ns)) >
       stamp_format::kMaxSynchronizedDistanceNs) {
-    return {};
+    return packed;
   }
   const PackedEvents::Base base{
       static_cast<std::uint64_t>(first.time_ns),
@@ -46,7 +46,6 @@ PackedEvents pack_prefix(std::span<const StampedEvent> events) {
                      earliest << PackedEvents::kEarliestShift |
                      latest << PackedEvents::kLatestShift;
   }
-  PackedEvents packed = make_packed_events();
   packed.base = base;
   if (id_difference_bits == 0) {
     packed.first_id = first_id;
@@ -101,7 +100,7 @@ std::size_t PackedQueue::push_events(std::span<const StampedEvent> events) {
   constexpr std::size_t kMinChunkEventCount = 16;
   std::size_t pushed_count = 0;
   while (pushed_count < events.size()) {
-    PackedEvents packed = pack_prefix(events.subspan(pushed_count));
+    PackedEvents packed = pack_prefix(events.subspan(pushed_count), make_events());
     const std::size_t count = packed.get_count();
     if (count < std::min(kMinChunkEventCount, events.size() - pushed_count)) {
       break;

@@ -5,13 +5,8 @@
 
 #include "stamp_format/packed_events.h"
 #include "stream/event_batch.h"
-#include "stream/huge_page_pool.h"
 
 namespace curlew {
-
-[[nodiscard]] inline stamp_format::PackedEvents make_packed_events() {
-  return {.words = std::pmr::vector<std::uint64_t>(get_huge_page_pool())};
-}
 
 /// Consecutive events of one source that have the same representation.
 struct EventRun {
@@ -45,6 +40,14 @@ struct EventRun {
 /// A FIFO queue of packed events in time order. Index 0 is its front.
 class PackedQueue {
  public:
+  /// `pool` must outlive the queue.
+  explicit PackedQueue(std::pmr::memory_resource& pool) : pool_(&pool) {}
+
+  /// Returns an empty object that allocates from the pool.
+  [[nodiscard]] stamp_format::PackedEvents make_events() const {
+    return {.words = std::pmr::vector<std::uint64_t>(pool_)};
+  }
+
   /// Appends the events of `events` in [begin_index, end_index).
   void push_packed(stamp_format::PackedEvents events, std::size_t begin_index,
                    std::size_t end_index);
@@ -71,6 +74,7 @@ class PackedQueue {
 
   [[nodiscard]] const Chunk& find_chunk(std::size_t number) const;
 
+  std::pmr::memory_resource* pool_;
   std::vector<Chunk> chunks_;
   std::size_t begin_number_ = 0;
   std::size_t end_number_ = 0;

@@ -197,8 +197,9 @@ void RangeSorter::gather_run(SourceCursor& cursor, std::int64_t max_time_ns) {
   }
 }
 
-CURLEW_SIMD_CLONES [[gnu::flatten]] void RangeSorter::gather_events(std::size_t first_index, std::size_t end_index,
-                                                 std::int64_t max_time_ns) {
+CURLEW_SIMD_CLONES [[gnu::flatten]] void RangeSorter::gather_events(std::size_t first_index,
+                                                                    std::size_t end_index,
+                                                                    std::int64_t max_time_ns) {
   constexpr std::size_t kPrefetchDistance = 6;
   for (std::size_t index = first_index; index < end_index; ++index) {
     if (index + kPrefetchDistance < end_index) {

@@ -95,7 +95,8 @@ Result<StampMerger> StampMerger::open_files(std::span<const std::string> paths,
   sources.reserve(readers.size());
   for (std::unique_ptr<StampReader>& reader : readers) {
     sources.emplace_back(std::move(reader), shared->options,
-                         options.buffer_byte_count / paths.size(), shared->scratch_file);
+                         options.buffer_byte_count / paths.size(), shared->scratch_file,
+                         *shared->packed_pool);
   }
   if (options.slice != TimeSlice{}) {
     CURLEW_RETURN_IF_ERROR(seek_slices(sources, options));
@@ -111,7 +112,8 @@ StampMerger StampMerger::open_ranges(std::span<const BlockRange> ranges,
   sources.reserve(ranges.size());
   for (const BlockRange& range : ranges) {
     sources.emplace_back(open_block_range(range, shared->options), shared->options,
-                         options.buffer_byte_count / ranges.size(), shared->scratch_file);
+                         options.buffer_byte_count / ranges.size(), shared->scratch_file,
+                         *shared->packed_pool);
   }
   return {std::move(shared), std::move(sources), options};
 }

@@ -10,6 +10,7 @@
 #include "common/result.h"
 #include "common/units.h"
 #include "stream/block_range.h"
+#include "stream/huge_page_pool.h"
 #include "stream/input_formats.h"
 #include "stream/merge_round.h"
 #include "stream/overlap_marker.h"
@@ -27,6 +28,10 @@ class StampMerger {
   /// The order of `ranges` is that of events with equal times.
   [[nodiscard]] static StampMerger open_ranges(std::span<const BlockRange> ranges,
                                                const MergeOptions& options);
+
+  StampMerger(StampMerger&&) = default;
+  /// It would destroy the shared state before the sources.
+  StampMerger& operator=(StampMerger&&) = delete;
 
   /// Returns the next events, or std::nullopt at the end. Fails if an interval wider than
   /// `options.max_bound` overlaps an event that was already returned as certain.
@@ -50,6 +55,7 @@ class StampMerger {
   /// What the sources refer to.
   struct SharedState : ReaderContext {
     ScratchFile scratch_file;
+    std::unique_ptr<std::pmr::memory_resource> packed_pool = make_huge_page_pool();
   };
 
   StampMerger(std::unique_ptr<SharedState> shared, std::vector<MergeSource> sources,

@@ -1,7 +1,5 @@
 #include "stream/stamp_reader.h"
 
-#include "stream/packed_queue.h"
-
 namespace curlew {
 
 void StampReader::append_unsynchronized(EventBatch& batch, const Stamp& estimate,
@@ -40,17 +38,12 @@ bool StampReader::can_read_packed_events() const {
          get_declared_disorder_ns() == 0;
 }
 
-std::optional<stamp_format::PackedEvents> StampReader::read_packed_events() {
-  if (!can_read_packed_events()) {
-    return std::nullopt;
+bool StampReader::read_packed_events(stamp_format::PackedEvents& events) {
+  const auto summary = can_read_packed_events() ? decode_packed_events(events) : std::nullopt;
+  if (summary) {
+    count_sorted_events(events.get_count(), events.get_time_ns(events.get_count() - 1), *summary);
   }
-  stamp_format::PackedEvents events = make_packed_events();
-  const auto summary = decode_packed_events(events);
-  if (!summary) {
-    return std::nullopt;
-  }
-  count_sorted_events(events.get_count(), events.get_time_ns(events.get_count() - 1), *summary);
-  return events;
+  return summary.has_value();
 }
 
 void StampReader::count_sorted_events(std::size_t count, std::int64_t last_time_ns,

@@ -88,9 +88,9 @@ class StampReader {
   /// As read_events(), with the intervals that the history proves, if there is one.
   [[nodiscard]] Result<bool> read_refined_events(EventBatch& batch, std::size_t byte_count);
 
-  /// Returns the next block in its packed form, if it has one and no event of the input is out of
-  /// order. Otherwise, and at the end, read_refined_events() continues.
-  [[nodiscard]] std::optional<stamp_format::PackedEvents> read_packed_events();
+  /// Decodes the next block into `events`, if it has a packed form and no event of the input is out
+  /// of order. Otherwise, and at the end, returns false, and read_refined_events() continues.
+  [[nodiscard]] bool read_packed_events(stamp_format::PackedEvents& events);
   [[nodiscard]] bool can_read_packed_events() const;
 
   /// Returns the carried column that holds StampedEvent::payload, if that is an event identifier.

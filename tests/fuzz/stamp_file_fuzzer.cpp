@@ -23,7 +23,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
       break;
     }
     ScratchFile scratch_file;
-    MergeSource source(std::move(*reader), context.options, 400, scratch_file);
+    MergeSource source(std::move(*reader), context.options, 400, scratch_file,
+                       *std::pmr::new_delete_resource());
     require_invariant(slice == TimeSlice{} || source.seek_slice(kMaxBoundNs).has_value());
     std::uint64_t event_count = 0;
     while (source.has_unread_input()) {

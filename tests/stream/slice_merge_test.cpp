@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <malloc.h>
 
 #include <random>
 
@@ -299,6 +300,38 @@ TEST(SliceRequestTest, MergesNoInputs) {
   SliceReader reader = open_slice_bytes(bytes).value();
   EXPECT_EQ(reader.get_directory(), (SliceDirectory{1, 2}));
   EXPECT_TRUE(read_remaining_events(reader).value().empty());
+}
+
+// A merger runs for months, and the size of its sources' blocks follows their rates.
+TEST(SliceRequestTest, RetainsNoMemoryBetweenSlices) {
+  const auto merge_blocks = [](std::int64_t block_event_count) {
+    std::vector<RecordedEvent> events;
+    for (std::int64_t time_ns = 0; time_ns < block_event_count; ++time_ns) {
+      events.push_back({{time_ns, time_ns, time_ns}});
+    }
+    std::vector<std::string> files(200);
+    SliceRequest request{.to_ns = block_event_count};
+    for (std::string& file : files) {
+      const stamp_format::FileHeader header{.writer_id = request.inputs.size()};
+      stamp_format::FileEncoder encoder(header);
+      append_events(encoder, events, events.size());
+      file = take_text(encoder);
+      request.inputs.push_back({.header = seal_file_header(header),
+                                .last_header = {.totals = encoder.get_totals()},
+                                .ranges = {{sizeof header, file.size()}},
+                                .read_range = make_range_reader(file)});
+    }
+    std::string bytes;
+    EXPECT_EQ(merge_slice(request, make_appender(bytes)).value().directory.totals.event_count,
+              files.size() * events.size());
+  };
+  const auto get_allocated_size = [] { return ::mallinfo2().uordblks + ::mallinfo2().hblkhd; };
+  merge_blocks(1);
+  const std::size_t initial_size = get_allocated_size();
+  for (const std::int64_t block_event_count : {512, 1024, 2048, 4096}) {
+    merge_blocks(block_event_count);
+  }
+  EXPECT_LT(get_allocated_size(), initial_size + (1 << 20));
 }
 
 TEST(SliceRequestTest, RefusesEmptyIntervalAndRepeatedFile) {
