@@ -155,6 +155,14 @@ The target was a third of 0.5.0's CPU time on storm. **The result is 0.67.** The
 The last column includes load shedding, which adds about 450 instructions to an exchange. Its background hosts have a fixed cost that dominates
 a small sample of a large fleet: with 100 hosts, the last row was 0.89 before that change and 1.88 after it.
 
+| Alternating runs on 32 idle cores, CPU seconds | 0.5.0 | Now | Ratios | Share of the cores' time in use, 0.5.0 and now |
+| --- | --- | --- | --- | --- |
+| Storm, 1,000 hosts | 615, 608, 559 | 420, 394, 360 | 0.68, 0.65, 0.64 | 92%, 87% |
+| `storm-realistic-short`, 256 hosts | 389, 392, 394 | 304, 305, 278 | 0.78, 0.78, 0.71 | 80%, 78% |
+| The same with `--declare 0.94 --route-floors` | 767, 750, 710 | 665, 632, 606 | 0.87, 0.84, 0.85 | 71%, 73% |
+
+The threads' finishing times within an epoch were not measured.
+
 ### Changes
 
 Each figure is CPU time over that of the previous version, with both on one core at the same time. Only the fifth row changes a score.
