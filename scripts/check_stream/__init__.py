@@ -1,0 +1,1 @@
+"""Checks the promises of the live stream from outside, under faults."""

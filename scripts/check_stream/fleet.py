@@ -1,0 +1,244 @@
+"""The processes of one stream, each of which can be stopped and started by name."""
+
+import contextlib
+import itertools
+import json
+import random
+import socket
+import subprocess
+import sys
+import threading
+import time
+import zlib
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+from curlew_daemon import Host, start_local_servers
+from programs import PROGRAM_DIRECTORY, Process, find_free_port, run_program, start_program
+from stream_servers import build_server_block, get_client_options, make_certificates, start_nginx
+
+from check_stream import record
+from check_stream.network import Network
+
+# Events a second of each of a host's two writers. The last host is in a detour.
+HOST_RATES = {"host0": 5000, "host1": 500, "host2": 2, "host3": 0, "host4": 300}
+SERIES = ("packets", "reads")
+MAX_MEMORY_MIB = 64
+
+
+class Fleet(contextlib.ExitStack):
+    """A process is named NODE.ROLE, such as host0.publisher or merger1.nginx."""
+
+    def __init__(self, directory: Path, generator: random.Random) -> None:
+        super().__init__()
+        self.directory = directory
+        self.generator = generator
+        self.mergers = [f"merger{index}" for index in range(generator.choice([2, 3, 3, 4]))]
+        self.loses_host_disk = generator.random() < 0.3
+        self.network = Network()
+        self.certificates = directory / "certificates"
+        self.processes: dict[str, tuple[Process, contextlib.ExitStack]] = {}
+        self.serial_numbers = itertools.count(1)
+        self.disk_lock = threading.Lock()  # Guards the mergers' directories and `disk_names`.
+        self.disk_names = {merger: merger for merger in self.mergers}
+        self.manifest_bytes: dict[tuple[str, int], bytes] = {}
+        self.reader_runs: dict[str, record.ReaderRun] = {}
+        self.runtime_directories: dict[str, Path] = {}
+        # A stopped server's port must not be taken by another program.
+        address = "127." + ".".join(str(random.SystemRandom().randrange(1, 255)) for _ in range(3))
+        nodes = [*HOST_RATES, *self.mergers]
+        ports: set[int] = set()
+        while len(ports) < len(nodes):
+            ports.add(find_free_port(socket.SOCK_STREAM))
+        self.addresses = {node: (address, port) for node, port in zip(nodes, ports, strict=True)}
+        self.record = record.Record(
+            [f"{host}/{series}.stamps" for host in HOST_RATES for series in SERIES],
+            time.time_ns() // record.SLICE_NS * record.SLICE_NS,
+        )
+        self.writer_names = [f"{host}.{series}" for host in HOST_RATES for series in SERIES]
+        self.reader_names = ["reader.complete", "reader.sealed"]
+        self.process_names = [
+            *(f"{node}.nginx" for node in nodes),
+            *(f"{host}.publisher" for host in HOST_RATES),
+            *self.writer_names,
+            *(f"{merger}.stream" for merger in self.mergers),
+            *self.reader_names,
+        ]
+
+    def start_all(self) -> None:
+        make_certificates(self.certificates)
+        (self.directory / "logs").mkdir()
+        [server] = self.enter_context(start_local_servers(1))
+        relay = self.network.add_ntp_relay(int(server.split(":")[1]))
+        for address, hosts in ((server, list(HOST_RATES)[:-1]), (relay, list(HOST_RATES)[-1:])):
+            (daemon_directory := self.directory / f"daemon-{hosts[0]}").mkdir()
+            daemon = Host(daemon_directory, [address])
+            self.enter_context(daemon.start_daemon(stderr=subprocess.DEVNULL))
+            daemon.wait_for_sync()
+            self.runtime_directories |= dict.fromkeys(hosts, daemon.runtime_directory)
+        self.network.detour_delay = 0.005
+        for link in itertools.product([*self.mergers, "reader"], self.addresses):
+            self.network.add_link(link, self.addresses[link[1]])
+        for node in self.addresses:
+            (self.directory / node).mkdir()
+        self.callback(lambda: [self.kill_process(name) for name in list(self.processes)])
+        for name in self.process_names:
+            self.start_process(name)
+
+    def list_merger_options(self, client: str) -> list[object]:
+        urls = [self.network.urls[client, merger] for merger in self.mergers]
+        return [*(f"--merger={url}" for url in urls), *get_client_options(self.certificates)]
+
+    def build_arguments(self, node: str, role: str) -> list[object]:
+        start_ns = self.record.start_ns
+        serial_number = next(self.serial_numbers)
+        options: dict[str, Any]
+        if role == "publisher":
+            is_new_disk = any(self.directory.glob(f"lost/{node}"))
+            return [
+                *("curlewctl", "--runtime-dir", self.runtime_directories[node], "publish"),
+                *(self.directory / node, *([] if is_new_disk else ["--since=2020-01-01"])),
+            ]
+        if role == "stream":
+            lines = [f"{host} {self.network.urls[node, host]}\n" for host in HOST_RATES]
+            (sources_path := self.directory / f"{node}.sources").write_text("".join(lines))
+            return [
+                *("curlewctl", "stream", "--sources", sources_path, "--from", start_ns),
+                *("--output-dir", self.directory / node, "--index", self.mergers.index(node)),
+                *("--threads=2", "--takeover-timeout=1s", f"--max-memory-mib={MAX_MEMORY_MIB}"),
+                *self.list_merger_options(node),
+            ]
+        if role in SERIES:
+            source_index = self.record.sources.index(f"{node}/{role}.stamps")
+            options = {
+                "runtime_directory": self.runtime_directories[node],
+                "path": self.directory / node / f"{role}.stamps",
+                "log_path": self.directory / f"logs/{serial_number}.appends",
+                "first_id": source_index << record.SOURCE_SHIFT
+                | serial_number << record.WRITER_SHIFT,
+                "rate": HOST_RATES[node],
+                "start_ns": start_ns,
+            }
+        else:
+            states = ("complete", *(["gap"] if self.loses_host_disk else []))
+            states += ("gap", "sealed") if role == "sealed" else ()
+            if role in self.reader_runs:  # A later reader may start in the past or the future.
+                offset_ns = self.generator.randrange(time.time_ns() + 10**9 - start_ns)
+                start_ns += offset_ns // record.SLICE_NS * record.SLICE_NS
+            run = record.ReaderRun(f"{role}{serial_number}", start_ns, states)
+            self.reader_runs[role] = run
+            self.record.readers.append(run)
+            options = {
+                "log_path": self.directory / f"logs/{run.name}.revisions",
+                "mergers": [self.network.urls["reader", merger] for merger in self.mergers],
+                "from_ns": start_ns,
+                "sealed": role == "sealed",
+                "accept_gaps": self.loses_host_disk and role != "sealed",
+                "ca_file": self.certificates / "ca.pem",
+                "cert_file": self.certificates / "client.pem",
+                "curlewctl": PROGRAM_DIRECTORY / "curlewctl",
+            }
+        client = "writer" if role in SERIES else "reader"
+        encoded_options = json.dumps(options, default=str)
+        return [sys.executable, "-B", "-m", "check_stream.clients", client, encoded_options]
+
+    def start_process(self, name: str) -> None:
+        node, role = name.split(".")
+        stack = contextlib.ExitStack()
+        if role == "nginx":
+            address = self.addresses[node]
+            kind = "stamps" if node in HOST_RATES else "stream"
+            block = build_server_block(
+                kind, self.directory / node, [f"{address[0]}:{address[1]}"], self.certificates
+            )
+            context = start_nginx(self.directory / name, block, address)
+        else:
+            log = stack.enter_context((self.directory / f"logs/{name}.log").open("a"))
+            program, *arguments = self.build_arguments(node, role)
+            context = start_program(str(program), *arguments, stdin=subprocess.PIPE, stderr=log)
+        self.processes[name] = (stack.enter_context(context), stack)
+
+    def kill_process(self, name: str) -> None:
+        self.inspect_process(name)
+        self.processes.pop(name)[1].close()
+        if name in self.reader_names:
+            self.reader_runs[name.split(".")[1]].is_running = False
+
+    def inspect_process(self, name: str) -> None:
+        process = self.processes[name][0]
+        if process.poll() is not None:
+            self.record.unexpected_exits.append(f"{name} exited with code {process.returncode}")
+        elif name.endswith(".stream"):
+            for line in Path(f"/proc/{process.pid}/status").read_text().splitlines():
+                if line.startswith("VmHWM:"):
+                    memory_mib = int(line.split()[1]) / 1024
+                    self.record.max_memory_mib = max(self.record.max_memory_mib, memory_mib)
+
+    def close_writer(self, name: str) -> None:
+        process, stack = self.processes.pop(name)
+        with stack:
+            process.communicate(timeout=60)
+        if process.returncode != 0:
+            self.record.unexpected_exits.append(f"{name} exited with code {process.returncode}")
+
+    def record_manifests(self) -> None:
+        """Records each change of a manifest, after reading the data file that it names."""
+        with self.disk_lock:
+            for merger, disk_name in self.disk_names.items():
+                paths = (self.directory / merger).glob("slices/*/*.manifest")
+                indexes = {int(path.stem) for path in paths}
+                indexes |= {index for name, index in self.manifest_bytes if name == disk_name}
+                for index in indexes:
+                    path = self.directory / merger / f"slices/{index // 1000}/{index}.manifest"
+                    self.record_manifest((disk_name, index), path)
+
+    def record_manifest(self, key: tuple[str, int], path: Path) -> None:
+        def read_file(file_path: Path) -> bytes:
+            with contextlib.suppress(FileNotFoundError):
+                return file_path.read_bytes()
+            return b""
+
+        if (encoded := read_file(path)) == self.manifest_bytes.get(key):
+            return
+        manifest = record.decode_manifest(encoded) if encoded else None
+        if manifest:
+            data = read_file(path.with_suffix(f".{manifest.data_id:016x}.slice"))
+            if read_file(path) != encoded:
+                return
+            is_intact = (len(data), zlib.crc32(data)) == manifest[1:3]
+            manifest = manifest if is_intact else None
+        self.manifest_bytes[key] = encoded
+        self.record.manifests.setdefault(key, []).append(manifest)
+
+    def merge_files(self, name: str, patterns: list[str]) -> record.Array:
+        """Returns the batch merge of the files, each in a directory with its host's name."""
+        directory = self.directory / name
+        for pattern in patterns:
+            for path in self.directory.glob(f"{pattern}/*.stamps"):
+                (directory / path.parent.name).mkdir(parents=True, exist_ok=True)
+                (directory / path.parent.name / path.name).hardlink_to(path)
+        result = run_program(
+            *("curlewctl", "merge", "--as-served", "--format=npy", "--wide", "--json"),
+            *("--output=events.npy", *(p.relative_to(directory) for p in directory.glob("*/*"))),
+            cwd=directory,
+        )
+        (directory / "summary.json").write_text(result.stderr)
+        summary = json.loads(result.stderr[result.stderr.index("{") :])
+        names = [source["source"] for source in summary["sources"]]
+        events = np.load(directory / "events.npy")
+        return record.renumber_sources(events, names, self.record.sources)
+
+    def record_writers(self) -> None:
+        """Requires that all writers have ended."""
+        self.record.end_ns = (time.time_ns() // record.SLICE_NS + 2) * record.SLICE_NS
+        logs = [np.fromfile(path, record.APPEND_TYPE) for path in self.directory.glob("logs/*.appends")]
+        self.record.appends = np.sort(np.concatenate(logs), order="event_id")
+        self.record.batch_events = self.merge_files("batch", ["host?", "archive/*", "lost/*"])
+        if any(self.directory.glob("lost/*/*.stamps")):
+            self.record.lost_ids = self.merge_files("lost-batch", ["lost/*"])["event_id"]
+
+    def record_readers(self) -> None:
+        for run in self.record.readers:
+            log_path = self.directory / f"logs/{run.name}.revisions"
+            run.revisions = record.load_revisions(log_path, self.record.sources)

@@ -1,0 +1,144 @@
+"""The promises of docs/stream.md, as rules on a record. Each yields (rule, details)."""
+
+import itertools
+from collections.abc import Iterator
+
+import numpy as np
+
+from check_stream.record import NO_TIME, SLICE_NS, SOURCE_SHIFT, Array, ReaderRun, Record, Revision
+
+Violations = Iterator[tuple[str, str]]
+
+# An event that is appended within this time precedes the watermark, whose delay is 100 ms.
+MAX_APPEND_DELAY_NS = 80_000_000
+MEMORY_LIMIT_MIB = 128  # --max-memory-mib, and as much for the program and its connections.
+# A running reader only has to satisfy these in the end.
+FINAL_RULES = ("final_events", "final_state", "copies")
+
+
+def get_sort_times(events: Array) -> Array:
+    return np.where(events["synchronized"], events["time_ns"], events["estimate_ns"])
+
+
+def find_appends(record: Record, events: Array) -> Array:
+    indexes = np.searchsorted(record.appends["event_id"], events["event_id"])
+    appends: Array = record.appends[np.minimum(indexes, len(record.appends) - 1)]
+    return appends
+
+
+def select_batch_events(record: Record) -> dict[int, Array]:
+    """Returns the batch merge's events for the start of each slice."""
+    starts = range(record.start_ns, record.end_ns + 1, SLICE_NS)
+    indexes = np.searchsorted(get_sort_times(record.batch_events), starts)
+    return dict(zip(starts[:-1], np.split(record.batch_events, indexes)[1:-1], strict=True))
+
+
+def check_batch_merge(record: Record) -> Violations:
+    """The stream is compared with the batch merge, and that with the writers' logs."""
+    events = record.batch_events
+    appends = find_appends(record, events)
+    confirmed_ids = record.appends["event_id"][record.appends["append_time_ns"] != 0]
+    if len(absent_ids := np.setdiff1d(confirmed_ids, events["event_id"])):
+        yield "confirmed", f"the files lack the confirmed events {absent_ids}"
+    is_wrong = appends["event_id"] != events["event_id"]
+    is_wrong |= (appends["time_ns"] != NO_TIME) & (appends["time_ns"] != events["time_ns"])
+    times_ns = get_sort_times(events)
+    is_wrong |= (times_ns < record.start_ns) | (times_ns >= record.end_ns)
+    if is_wrong.any():
+        yield "appended", f"no writer appended {events[is_wrong][:3]}"
+
+
+def check_revision(record: Record, revision: Revision, expected: Array) -> Violations:
+    events, description = revision.events, revision.description
+    event_ids = events["event_id"]
+    if len(np.unique(event_ids)) != len(event_ids):
+        yield "duplicate", "an event appears twice"
+    if (events["source"] != event_ids >> np.uint64(SOURCE_SHIFT)).any():
+        yield "source_name", "an event has another source's name"
+    is_present = np.isin(expected["event_id"], event_ids)
+    fields = [name for name in events.dtype.names or () if name != "uncertain"]
+    if not np.array_equal(events[fields], expected[is_present][fields]):
+        yield "content", "the events are not a subsequence of the batch merge"
+    if description["event_count"] != len(events):
+        yield "count", f"event_count is {description['event_count']} for {len(events)} events"
+    lacking_hosts = description["missing_sources"] + description["gap_sources"]
+    if (description["state"] == "complete") == bool(lacking_hosts):
+        yield "completeness", f"the state is {description['state']} without {lacking_hosts}"
+    if lacking_hosts and not events["uncertain"].all():
+        yield "uncertain", "an incomplete slice has certain events"
+    absent = expected[~is_present]
+    delays_ns = find_appends(record, absent)["append_time_ns"] - get_sort_times(absent)
+    for source_index in np.unique(absent["source"][abs(delays_ns) < MAX_APPEND_DELAY_NS]):
+        if (source := record.sources[source_index]).split("/")[0] not in lacking_hosts:
+            yield "completeness", f"it lacks timely events of {source}, and does not say so"
+
+
+def check_final_revision(record: Record, revision: Revision, expected: Array) -> Violations:
+    # The next publisher's gap ends at its start, which a slow machine can delay.
+    has_gap = revision.description["state"] == "gap" and record.disk_loss_ns != 0
+    if revision.description["state"] != "complete" and not has_gap:
+        yield "final_state", f"it still lacks {revision.description['missing_sources']}"
+    is_lost = np.isin(expected["event_id"], record.lost_ids)
+    if len(ids := np.setdiff1d(expected["event_id"][~is_lost], revision.events["event_id"])):
+        yield "final_events", f"it lacks {len(ids)} events, such as {int(ids[0]):#x}"
+    elif not has_gap and revision.description["from_ns"] > record.disk_loss_ns:
+        if not np.array_equal(revision.events, expected):
+            yield "final_events", "it differs from the batch merge"
+
+
+def check_reader(record: Record, run: ReaderRun, batch: dict[int, Array]) -> Violations:
+    latest: dict[int, Revision] = {}
+    violations: list[tuple[int, tuple[str, str]]] = []
+    for revision in run.revisions:
+        start_ns = revision.description["from_ns"]
+        found = list(check_revision(record, revision, batch.get(start_ns, revision.events[:0])))
+        earlier = latest.get(start_ns)
+        if revision.description["replaces_earlier"] != bool(earlier) or (
+            not earlier and start_ns != run.from_ns + len(latest) * SLICE_NS
+        ):
+            found.append(("sequence", "a slice was skipped or repeated"))
+        if revision.description["state"] not in run.accepted_states:
+            found.append(("mode", f"the reader took the state {revision.description['state']}"))
+        if earlier and not np.isin(earlier.events["event_id"], revision.events["event_id"]).all():
+            found.append(("inclusion", "a revision lacks events of its predecessor"))
+        violations += [(start_ns, violation) for violation in found]
+        latest[start_ns] = revision
+    for start_ns in range(run.from_ns, record.end_ns, SLICE_NS) if run.is_running else ():
+        if start_ns not in latest:
+            violations.append((start_ns, ("final_events", "the reader has not got it")))
+            break
+        found = list(check_final_revision(record, latest[start_ns], batch[start_ns]))
+        violations += [(start_ns, violation) for violation in found]
+    for start_ns, (rule, details) in violations:
+        yield rule, f"reader {run.name}, slice from {start_ns}: {details}"
+
+
+def check_manifests(record: Record) -> Violations:
+    for key, manifests in record.manifests.items():
+        if None in manifests:
+            yield "durable", f"{key}: a manifest has disappeared, or its data is not intact"
+        for earlier, later in itertools.pairwise(filter(None, manifests)):
+            if any(later.progress.get(name, ()) < old for name, old in earlier.progress.items()):
+                yield "stored_inclusion", f"{key}: {later} replaced {earlier}"
+            if earlier.data_id == later.data_id and earlier[:4] != later[:4]:
+                yield "immutable", f"{key}: the data {later.data_id:016x} has changed"
+    # A replaced disk has the name of its predecessor and an apostrophe.
+    disk_names = {name for name, _ in record.manifests}
+    disk_names -= {name[:length] for name in disk_names for length in range(len(name))}
+    for index in range(record.start_ns // SLICE_NS, record.end_ns // SLICE_NS):
+        copies = [record.manifests.get((name, index), [None])[-1] for name in disk_names]
+        counts = sorted(manifest.event_count for manifest in copies if manifest)
+        if len(counts) < 2 or counts[-2] != counts[-1]:
+            yield "copies", f"the copies of slice {index} have {counts} events"
+
+
+def check_record(record: Record) -> Violations:
+    yield from check_batch_merge(record)
+    batch = select_batch_events(record)
+    for run in record.readers:
+        yield from check_reader(record, run, batch)
+    yield from check_manifests(record)
+    if record.max_memory_mib > MEMORY_LIMIT_MIB:
+        yield "memory", f"a merger used {record.max_memory_mib:.0f} MiB"
+    for description in record.unexpected_exits:
+        yield "exit", description
