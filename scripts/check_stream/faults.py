@@ -122,8 +122,9 @@ class FaultInjector:
         with fleet.disk_lock:
             fleet.disk_names[merger] += "'"
             shutil.rmtree(fleet.directory / merger)
+            (fleet.directory / merger).mkdir()
             if restores_backup and (fleet.directory / "backup").exists():
-                shutil.copytree(fleet.directory / "backup", fleet.directory / merger)
+                shutil.copytree(fleet.directory / "backup", fleet.directory / merger, dirs_exist_ok=True)
 
     def delete_merged_files(self, host: str) -> None:
         archive = self.fleet.directory / "archive" / host
