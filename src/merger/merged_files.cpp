@@ -1,9 +1,13 @@
 #include "merger/merged_files.h"
 
 #include <algorithm>
+#include <set>
 
 #include "common/time_text.h"
 #include "merger/stream_follower.h"
+#include "platform/posix_file_system.h"
+#include "stamp_source/index_codec.h"
+#include "stamp_source/source_set.h"
 #include "stamp_source/stamp_directory.h"
 #include "stream/slice_merge.h"
 
@@ -66,10 +70,6 @@ Result<FileExtent> measure_file(LocalStampFile& file, stamp_format::ReferencePoi
     extent.add_time(range->first_ns, margin_ns);
     extent.add_time(range->last_ns, margin_ns);
   }
-  // Once the stream has passed this time, the publisher has finished with a file without events.
-  if (extent.event_count == 0 && last.watermark_ns != stamp_format::kNoTimeNs) {
-    extent.add_time(last.watermark_ns, margin_ns);
-  }
   return extent;
 }
 
@@ -91,8 +91,65 @@ stamp_format::ReferencePoint find_boot_reference(const StampDirectory& directory
   return first;
 }
 
-Result<> check_slices(const SourceFileKey& key, const FileExtent& extent, MergerSet& mergers,
-                      SliceGrid grid, std::int64_t first_slice, std::size_t copy_count) {
+/// The host's index, as the publisher has saved it.
+class LocalIndex {
+ public:
+  static Result<LocalIndex> open_index(const std::filesystem::path& directory) {
+    constexpr std::size_t kMaxCheckpointSize = std::size_t{1} << 28;
+    LocalIndex index;
+    CURLEW_ASSIGN_OR_RETURN(index.source_, SourceSet::create({absolute(directory)}, {}));
+    CURLEW_ASSIGN_OR_RETURN(const auto bytes, PosixFileSystem(directory / kIndexDirectoryName)
+                                                  .read_file("checkpoint", kMaxCheckpointSize));
+    index.checkpoint_ = decode_checkpoint(bytes.value_or(Bytes{})).value_or(IndexCheckpoint{});
+    return index;
+  }
+
+  /// The publisher reports a gap for a file that disappears before it has left that file.
+  [[nodiscard]] bool has_left_file(const StampFileId& id) const {
+    using enum WriterPosition::State;
+    const auto writer = checkpoint_.writers.find(id.writer_id);
+    return writer != checkpoint_.writers.end() &&
+           (writer->second.file_index > id.file_index ||
+            (writer->second.file_index == id.file_index &&
+             (writer->second.state == kClosed || writer->second.state == kDead)));
+  }
+
+  /// Returns the end of the file's last block that the slice reads, or 0.
+  Result<std::uint64_t> find_end_offset(const StampFileId& id, const StreamInterval& slice) {
+    constexpr std::chrono::minutes kTimeout{1};
+    CURLEW_ASSIGN_OR_RETURN(
+        const SourceListing listing,
+        std::move(source_->list_sources(std::array{std::size_t{0}}, slice, kTimeout,
+                                        std::chrono::steady_clock::now() + kTimeout)[0]));
+    if (listing.version.index_id != checkpoint_.index_id) {
+      return make_failure("the publisher is rebuilding its index");
+    }
+    std::uint64_t end_offset = 0;
+    for (const ListedRange& range : listing.ranges) {
+      end_offset = range.file.get_id() == id ? range.end_offset : end_offset;
+    }
+    return end_offset;
+  }
+
+ private:
+  IndexCheckpoint checkpoint_;  ///< It precedes every listing that `source_` reads.
+  std::unique_ptr<SourceSet> source_;
+};
+
+/// Two locations of one merger are not two copies.
+Result<> check_distinct_mergers(const std::vector<MergerSet::Status>& statuses) {
+  std::set<std::uint64_t> run_ids;
+  for (const MergerSet::Status& status : statuses) {
+    if (status && !run_ids.insert(status->run_id).second) {
+      return make_input_error("two --merger options lead to merger {}", status->merger_index);
+    }
+  }
+  return {};
+}
+
+Result<> check_slices(const SourceFileKey& key, const FileExtent& extent, LocalIndex& local_index,
+                      MergerSet& mergers, const StreamStart& start, std::size_t copy_count) {
+  const auto [grid, first_slice] = start;
   // The publisher lists a block for whole intervals of its index.
   const SliceGrid index_grid{kIndexIntervalNs};
   const SliceRange cells = index_grid.get_slices(extent.interval);
@@ -100,17 +157,22 @@ Result<> check_slices(const SourceFileKey& key, const FileExtent& extent, Merger
       grid.get_slices({cells.begin * kIndexIntervalNs, cells.end * kIndexIntervalNs});
   std::uint64_t event_count = 0;
   for (std::int64_t index = slices.end - 1; index >= std::max(slices.begin, first_slice); --index) {
+    // A slice also needs the blocks of events next to it, which can make its own uncertain.
+    CURLEW_ASSIGN_OR_RETURN(const std::uint64_t end_offset,
+                            local_index.find_end_offset(key.id, grid.get_interval(index)));
     std::vector<std::uint64_t> counts;
     for (const StoredRevision& revision : mergers.fetch_revisions(index, grid).revisions) {
       if (const MergedSource* source = revision.manifest.find_source(key.source);
           source != nullptr && source->state != SourceState::kMissing) {
         const MergedFile* file = source->find_file(key.id);
-        counts.push_back(file != nullptr ? file->event_count : 0);
+        if ((file != nullptr ? file->end_offset : 0) >= end_offset) {
+          counts.push_back(file != nullptr ? file->event_count : 0);
+        }
       }
     }
     if (counts.size() < copy_count) {
-      return make_failure("{} of {} mergers have source {} in the slice from {}", counts.size(),
-                          copy_count, key.source,
+      return make_failure("{} of {} mergers have merged it as source {} into the slice from {}",
+                          counts.size(), copy_count, key.source,
                           format_time(UnixTime{Duration{grid.get_interval(index).begin_ns}}));
     }
     std::ranges::sort(counts, std::greater{});
@@ -130,6 +192,8 @@ Result<std::vector<FileVerdict>> check_merged_files(const std::filesystem::path&
   StampDirectory files(directory);
   CURLEW_RETURN_IF_ERROR(files.scan_files());
   CURLEW_ASSIGN_OR_RETURN(const StreamStart start, wait_for_stream(mergers));
+  CURLEW_RETURN_IF_ERROR(check_distinct_mergers(mergers.poll_statuses(start.grid)));
+  CURLEW_ASSIGN_OR_RETURN(LocalIndex local_index, LocalIndex::open_index(directory));
   std::map<std::array<std::uint8_t, 16>, stamp_format::ReferencePoint> boot_references;
   const auto check_file = [&](const ListedFile& listed) -> Result<> {
     const auto [reference, is_new] = boot_references.try_emplace(listed.header.boot_id);
@@ -141,8 +205,11 @@ Result<std::vector<FileVerdict>> check_merged_files(const std::filesystem::path&
       return make_failure("it was moved during the check");
     }
     CURLEW_ASSIGN_OR_RETURN(const FileExtent extent, measure_file(*file, reference->second));
-    return check_slices({source_name, listed.get_id()}, extent, mergers, start.grid,
-                        start.first_slice, copy_count);
+    if (!local_index.has_left_file(listed.get_id())) {
+      return make_failure("curlewctl publish has not indexed it to its end");
+    }
+    return check_slices({source_name, listed.get_id()}, extent, local_index, mergers, start,
+                        copy_count);
   };
   std::vector<FileVerdict> verdicts;
   for (const auto& [id, listed] : files.get_files()) {

@@ -14,8 +14,9 @@ struct FileVerdict {
 };
 
 /// Examines each stamp file in `directory`, which the mergers know as `source_name`. A file may be
-/// deleted once its writer has left it, `copy_count` mergers have each of its events, and none of
-/// its slices still waits for the source.
+/// deleted once its writer and the publisher have left it, and each of its slices has `copy_count`
+/// copies that have all of its listed blocks and do not wait for the source. Their events must add
+/// up to the file's.
 [[nodiscard]] Result<std::vector<FileVerdict>> check_merged_files(
     const std::filesystem::path& directory, const std::string& source_name, MergerSet& mergers,
     std::size_t copy_count);

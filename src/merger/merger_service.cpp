@@ -99,6 +99,11 @@ class ThreadedMerger final : public MergerService {
   }
 
  private:
+  struct PeerSources {
+    std::optional<std::uint64_t> run_id;
+    std::vector<StreamSource> sources;  ///< Those that differ from this merger's.
+  };
+
   /// Takes what the options leave open from the output directory, or else from the peers.
   Result<> settle_settings(const std::vector<MergerSet::Status>& statuses) {
     CURLEW_ASSIGN_OR_RETURN(const auto stored, store_.read_settings());
@@ -192,8 +197,32 @@ class ThreadedMerger final : public MergerService {
     return {};
   }
 
+  /// Reads the sources of each run of a peer once. The scheduler checks all slices for a new run.
+  Result<> compare_sources(std::size_t merger_index, std::uint64_t run_id) {
+    PeerSources& peer = peer_sources_[merger_index];
+    if (peer.run_id == run_id) {
+      return {};
+    }
+    CURLEW_ASSIGN_OR_RETURN(StreamSettings settings, peers_->fetch_settings(merger_index));
+    const std::scoped_lock lock(mutex_);
+    peer = {run_id, list_differing_sources(options_.sources, std::move(settings.sources))};
+    report_condition(
+        fmt::format("sources of merger {}", merger_index),
+        peer.sources.empty()
+            ? ""
+            : fmt::format("its line for {} is not in this merger's --sources, so slices may wait "
+                          "for that source",
+                          peer.sources.front().name));
+    return {};
+  }
+
   Result<> poll_peers() {
-    const std::vector<MergerSet::Status> statuses = peers_->poll_statuses(settings_.grid);
+    std::vector<MergerSet::Status> statuses = peers_->poll_statuses(settings_.grid);
+    for (std::size_t index = 0; index < statuses.size(); ++index) {
+      if (MergerSet::Status& status = statuses[index]; status) {
+        status = compare_sources(index, status->run_id).map([&status] { return *status; });
+      }
+    }
     const std::scoped_lock lock(mutex_);
     for (std::size_t index = 0; index < statuses.size(); ++index) {
       if (index == options_.merger_index) {
@@ -271,10 +300,13 @@ class ThreadedMerger final : public MergerService {
   void run_jobs() {
     std::unique_lock lock(mutex_);
     while (!is_stopping_) {
-      const std::optional<SliceJob> job = scheduler_->start_job();
+      std::optional<SliceJob> job = scheduler_->start_job();
       if (!job) {
         job_condition_.wait(lock);
         continue;
+      }
+      for (const PeerSources& peer : peer_sources_) {
+        std::ranges::copy(peer.sources, std::back_inserter(job->peer_sources));
       }
       // At the live edge, one slice may still be merged while the next is retrieved.
       const std::size_t new_count = scheduler_->count_running_jobs(JobKind::kNew);
@@ -335,6 +367,8 @@ class ThreadedMerger final : public MergerService {
   std::condition_variable job_condition_;
   std::condition_variable timer_condition_;
   std::optional<SliceScheduler> scheduler_;
+  /// Only poll_peers() changes it.
+  std::vector<PeerSources> peer_sources_{options_.merger_locations.size()};
   bool is_stopping_ = false;
   Result<> result_;
   MergerCounters counters_;

@@ -143,6 +143,20 @@ std::vector<MergerSet::Status> MergerSet::fetch_statuses(std::optional<SliceGrid
   return get_statuses(grid);
 }
 
+Result<StreamSettings> MergerSet::fetch_settings(std::size_t merger_index) {
+  const Merger& merger = mergers_[merger_index];
+  const std::string name = merger.location + std::string(kSettingsFileName);
+  CURLEW_ASSIGN_OR_RETURN(auto settings,
+                          merger.is_remote
+                              ? decode_response<StreamSettings>(
+                                    client_->run_requests({make_record_request(name)})[0], name)
+                              : read_stream_record<StreamSettings>(name));
+  if (!settings) {
+    return make_failure("{} does not exist", name);
+  }
+  return std::move(*settings);
+}
+
 RevisionList MergerSet::fetch_revisions(std::int64_t slice_index, SliceGrid grid) {
   const std::string name = get_manifest_name(slice_index);
   std::vector<std::size_t> indexes;

@@ -29,6 +29,8 @@ class MergerSet {
   /// The same, but waits for the answers.
   [[nodiscard]] std::vector<Status> fetch_statuses(std::optional<SliceGrid> grid);
 
+  [[nodiscard]] Result<StreamSettings> fetch_settings(std::size_t merger_index);
+
   /// Asks the mergers whose latest status is not an error.
   [[nodiscard]] RevisionList fetch_revisions(std::int64_t slice_index, SliceGrid grid);
 

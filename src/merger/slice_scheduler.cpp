@@ -155,8 +155,8 @@ void SliceScheduler::observe_source(std::size_t source_index, const SourceListin
   const SourceListing* previous = source.listing.get();
   if (previous == nullptr || previous->version.index_id != listing->version.index_id) {
     get_queue(JobKind::kCheck).insert_range(get_released_slices());
-  } else if (listing->version.late_change_count < previous->version.late_change_count ||
-             listing->watermark_ns < previous->watermark_ns) {
+  } else if (std::pair(listing->version.late_change_count, listing->watermark_ns) <
+             std::pair(previous->version.late_change_count, previous->watermark_ns)) {
     return;  // A concurrent request has overtaken this one.
   } else {
     for (const LateChange& change : listing->late_changes) {

@@ -15,7 +15,6 @@ namespace curlew {
 namespace {
 
 constexpr std::int64_t kSlicesPerGroup = 1000;
-constexpr std::string_view kSettingsFileName = "settings";
 constexpr std::string_view kSliceDirectoryName = "slices";
 constexpr std::string_view kTemporaryDirectoryName = ".temporary";
 

@@ -13,6 +13,7 @@ namespace curlew {
 
 // Names relative to an output directory.
 inline constexpr std::string_view kStatusFileName = "status";
+inline constexpr std::string_view kSettingsFileName = "settings";
 [[nodiscard]] std::string get_manifest_name(std::int64_t slice_index);
 [[nodiscard]] std::string get_data_name(std::int64_t slice_index, const SliceData& data);
 

@@ -115,6 +115,28 @@ class SliceUpdate {
     return *std::ranges::lower_bound(outcomes_, source_index, {}, &SourceOutcome::source_index);
   }
 
+  /// Ends the wait for the sources that no merger lists for this slice any more.
+  void settle_unexpected_sources() {
+    for (MergedSource& source : manifest_.sources) {
+      if (source.state != SourceState::kMissing) {
+        continue;
+      }
+      // The lifetime in a source's line states that it has no events at other times.
+      bool is_listed = false;
+      bool is_expected = false;
+      const auto add_line = [&](const StreamSource& line) {
+        is_listed |= line.name == source.name;
+        is_expected |= line.name == source.name && line.lifetime.overlaps(job_.interval);
+      };
+      std::ranges::for_each(
+          std::ranges::equal_range(sources_, source.name, {}, &StreamSource::name), add_line);
+      std::ranges::for_each(job_.peer_sources, add_line);
+      if (!is_expected) {
+        source.state = is_listed ? SourceState::kComplete : SourceState::kGap;
+      }
+    }
+  }
+
   /// Returns the sources of which the slice may lack something, and that are not skipped.
   std::vector<std::size_t> select_stale_sources() {
     std::vector<MergedSource> expected_sources;
@@ -124,6 +146,12 @@ class SliceUpdate {
         outcomes_.push_back({.source_index = index});
       }
     }
+    for (const StreamSource& source : job_.peer_sources) {
+      if (source.lifetime.overlaps(job_.interval)) {
+        expected_sources.push_back({.name = source.name});
+      }
+    }
+    std::ranges::sort(expected_sources, {}, &MergedSource::name);
     join_sources(manifest_, expected_sources);
     std::vector<std::size_t> stale_indexes;
     for (SourceOutcome& outcome : outcomes_) {
@@ -140,6 +168,7 @@ class SliceUpdate {
   }
 
   void list_new_blocks() {
+    settle_unexpected_sources();
     listed_indexes_ = select_stale_sources();
     listings_ = io_.list_sources(listed_indexes_);
     for (std::size_t position = 0; position < listings_.size(); ++position) {

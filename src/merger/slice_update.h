@@ -34,6 +34,9 @@ struct SliceJob {
   /// Only the owner contacts the sources. The other holders of a slice copy its revisions.
   bool is_owner = true;
   std::vector<JobSource> sources;  ///< As the sources file. Empty unless `is_owner`.
+  /// The lines in which the peers' sources files differ. A slice expects every source that any
+  /// merger lists for it, so an outdated file cannot make it complete.
+  std::vector<StreamSource> peer_sources;
 };
 
 struct SourceOutcome {

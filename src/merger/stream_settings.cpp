@@ -130,6 +130,15 @@ Result<> check_settings_change(const StreamSettings& stored, const StreamSetting
   return {};
 }
 
+std::vector<StreamSource> list_differing_sources(const std::vector<StreamSource>& own_sources,
+                                                 std::vector<StreamSource> peer_sources) {
+  std::erase_if(peer_sources, [&own_sources](const StreamSource& source) {
+    const auto own = std::ranges::equal_range(own_sources, source.name, {}, &StreamSource::name);
+    return !own.empty() && own.front().lifetime == source.lifetime;
+  });
+  return peer_sources;
+}
+
 Result<std::int64_t> parse_stream_time(std::string_view name, std::string_view text) {
   constexpr std::int64_t kMinTimeNs = 100'000'000'000'000'000;  // In 1973.
   std::optional<std::int64_t> time_ns = parse_integer<std::int64_t>(trim_whitespace(text));

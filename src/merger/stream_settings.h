@@ -58,6 +58,10 @@ struct StreamSettings {
 [[nodiscard]] Result<> check_settings_change(const StreamSettings& stored,
                                              const StreamSettings& next);
 
+/// Returns the `peer_sources` that the sorted `own_sources` lack, or have with another lifetime.
+[[nodiscard]] std::vector<StreamSource> list_differing_sources(
+    const std::vector<StreamSource>& own_sources, std::vector<StreamSource> peer_sources);
+
 /// Parses Unix nanoseconds or RFC 3339. A number in another unit is an error that names `name`.
 [[nodiscard]] Result<std::int64_t> parse_stream_time(std::string_view name, std::string_view text);
 

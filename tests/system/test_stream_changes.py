@@ -1,0 +1,285 @@
+"""Tests the deletion of stamp files, changed source lists, odd times and lying sources."""
+
+import contextlib
+import json
+import random
+import struct
+import subprocess
+import time
+import zlib
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import curlew
+import pytest
+from curlew_daemon import Host, start_local_servers
+from programs import Process, run_program, start_program, stop_process, wait_until
+
+SECOND_NS = 10**9
+SLICE_NS = 500_000_000
+
+
+class DirectoryStream(contextlib.ExitStack):
+    """Two hosts and two mergers that share a file system. The stream starts 20 s ago."""
+
+    def __init__(self, directory: Path, runtime_directory: Path) -> None:
+        super().__init__()
+        self.directory = directory
+        self.runtime_directory = runtime_directory
+        self.start_ns = (time.time_ns() // SECOND_NS - 20) * SECOND_NS
+        self.processes: dict[str, Process] = {}
+        self.merger_options = ["--merger=merger0", "--merger=merger1"]
+        for host in ("a", "b"):
+            (directory / host).mkdir()
+
+    def start_command(self, name: str, *arguments: object) -> None:
+        if name in self.processes:
+            self.kill_process(name)
+        self.processes[name] = self.enter_context(
+            start_program("curlewctl", *arguments, cwd=self.directory)
+        )
+
+    def kill_process(self, name: str) -> None:
+        assert self.processes[name].poll() is None, f"{name} has exited"
+        stop_process(self.processes.pop(name))
+
+    def start_publishers(self, hosts: str = "ab") -> None:
+        for host in hosts:
+            options = ["--runtime-dir", self.runtime_directory]
+            self.start_command(host, *options, "publish", host, "--since=2020-01-01")
+
+    def start_merger(self, index: int, sources: str = "a a\nb b\n", *arguments: object) -> None:
+        (self.directory / f"sources{index}").write_text(sources)
+        self.start_command(
+            *(f"merger{index}", "stream", f"--sources=sources{index}", "--threads=2"),
+            *(f"--output-dir=merger{index}", f"--index={index}", "--from", self.start_ns),
+            *(*self.merger_options, "--takeover-timeout=1h", *arguments),
+        )
+
+    def start_mergers(self, sources: str = "a a\nb b\n", *arguments: object) -> None:
+        for index in range(2):
+            self.start_merger(index, sources, *arguments)
+
+    def write_file(self, name: str, times_ns: list[int], bound_ns: int = 20_000) -> None:
+        with curlew.StampWriter(self.directory / name) as writer:
+            for event_id, time_ns in enumerate(times_ns):
+                stamp = curlew.Stamp(time_ns, time_ns - bound_ns, time_ns + bound_ns)
+                writer.append_stamp(stamp, event_id)
+                if event_id % 10 == 0:
+                    writer.flush()
+
+    def run_command(self, *arguments: object) -> subprocess.CompletedProcess[str]:
+        return run_program("curlewctl", *arguments, cwd=self.directory, timeout=60)
+
+    def run_follow(self, *arguments: object) -> subprocess.CompletedProcess[str]:
+        end_ns = self.start_ns + 10 * SECOND_NS
+        return self.run_command("follow", *self.merger_options, "--to", end_ns, *arguments)
+
+    def read_manifests(self) -> list[Any]:
+        lines = self.run_follow("--sealed", "--format=manifests").stdout.splitlines()
+        return list({manifest["from_ns"]: manifest for manifest in map(json.loads, lines)}.values())
+
+    def wait_for_states(self, states: list[str]) -> None:
+        wait_until(
+            lambda: [manifest["state"] for manifest in self.read_manifests()] == states, str(states)
+        )
+
+    def merge_files(self) -> str:
+        paths = [path.relative_to(self.directory) for path in self.directory.glob("?/*.stamps")]
+        end_ns = self.start_ns + 10 * SECOND_NS
+        return self.run_command("merge", "--from", self.start_ns, "--to", end_ns, *paths).stdout
+
+    def wait_for_output(self, expected: str) -> None:
+        wait_until(lambda: self.run_follow().stdout == expected, "the batch merge's output")
+
+    def list_merged_files(self, *arguments: object) -> list[str]:
+        result = self.run_command("list-merged", "a", "--source=a", *self.merger_options, *arguments)
+        assert result.returncode == 0, result.stderr
+        return result.stdout.splitlines()
+
+
+@pytest.fixture(scope="module")
+def daemon_host(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Host]:
+    with start_local_servers(1) as addresses:
+        host = Host(tmp_path_factory.mktemp("clock"), addresses)
+        with host.start_daemon():
+            host.wait_for_quorum()
+            yield host
+
+
+@pytest.fixture
+def stream(tmp_path: Path, daemon_host: Host) -> Iterator[DirectoryStream]:
+    with DirectoryStream(tmp_path, daemon_host.runtime_directory) as new_stream:
+        yield new_stream
+
+
+def test_file_is_kept_until_the_adjacent_slice_has_its_late_event(stream: DirectoryStream) -> None:
+    boundary_ns = stream.start_ns + SLICE_NS  # Merger 1 owns the slice from there.
+    stream.write_file("b/early.stamps", [boundary_ns + 5000])
+    stream.start_publishers()
+    stream.start_mergers()
+    stream.wait_for_states(["complete"] * 20)
+    stream.kill_process("merger1")
+    stream.write_file("a/late.stamps", [boundary_ns - 5000])
+    wait_until(lambda: stream.read_manifests()[0]["event_count"], "the late event")
+    assert stream.list_merged_files("--copies=1") == []
+    stream.start_merger(1)
+    wait_until(stream.list_merged_files, "the file")
+    expected = stream.merge_files()
+    assert expected.count(".stamps,1") == 2
+    (stream.directory / "a/late.stamps").unlink()
+    stream.wait_for_output(expected)
+
+
+def test_file_is_kept_until_the_publisher_has_left_it(stream: DirectoryStream) -> None:
+    stream.start_publishers()
+    stream.start_mergers()
+    clock = curlew.Clock(stream.runtime_directory)
+    with curlew.StampWriter(stream.directory / "a/idle.stamps") as writer:
+        writer.append_event(clock, 0)
+        end_ns = time.time_ns() + SECOND_NS
+        assert stream.run_command("follow", *stream.merger_options, "--to", end_ns).returncode == 0
+        stream.kill_process("a")
+    assert stream.list_merged_files("--copies=1") == []
+    stream.start_publishers("a")
+    wait_until(stream.list_merged_files, "the file")
+    stream.kill_process("a")
+    (stream.directory / "a/idle.stamps").unlink()
+    stream.start_publishers("a")
+    end_ns = time.time_ns() + SECOND_NS
+    assert stream.run_command("follow", *stream.merger_options, "--to", end_ns).returncode == 0
+
+
+def test_two_locations_of_one_merger_are_not_two_copies(stream: DirectoryStream) -> None:
+    stream.write_file("a/feed.stamps", [stream.start_ns + 100_000_000])
+    stream.start_publishers()
+    stream.start_mergers()
+    wait_until(stream.list_merged_files, "the file")
+    locations = ["--merger=merger0", "--merger=./merger0"]
+    result = stream.run_command("list-merged", "a", "--source=a", *locations)
+    assert (result.returncode, result.stdout) == (2, "")
+    assert "two --merger options lead to merger 0" in result.stderr
+
+
+def test_file_with_an_event_from_before_the_retention_is_kept(stream: DirectoryStream) -> None:
+    stream.start_publishers()
+    stream.start_mergers("a a\nb b\n", "--retention=15s")
+    wait_until(lambda: stream.run_follow("--from", stream.start_ns).returncode == 2, "the expiry")
+    stream.write_file("a/old.stamps", [stream.start_ns, time.time_ns() - SECOND_NS])
+    stream.write_file("a/recent.stamps", [time.time_ns() - SECOND_NS])
+    assert wait_until(stream.list_merged_files, "a file") == ["a/recent.stamps"]
+
+
+def test_removal_of_a_lost_host_ends_the_wait_for_it(stream: DirectoryStream) -> None:
+    stream.start_publishers("a")
+    stream.start_mergers()
+    stream.wait_for_states(["sealed"] * 20)
+    stream.start_mergers(f"a a\nb b to={stream.start_ns + SECOND_NS}\n")
+    stream.wait_for_states(["sealed"] * 2 + ["complete"] * 18)
+    stream.start_mergers("a a\n")
+    stream.wait_for_states(["gap"] * 2 + ["complete"] * 18)
+    assert stream.run_follow("--accept-gaps").returncode == 0
+
+
+@pytest.mark.parametrize("outdated_line", ["", "b b from=2100-01-01\n"])
+def test_merger_with_an_outdated_list_calls_no_slice_complete(
+    stream: DirectoryStream, outdated_line: str
+) -> None:
+    stream.write_file("b/feed.stamps", [stream.start_ns + index * SLICE_NS for index in range(20)])
+    stream.start_publishers()
+    stream.start_merger(0)
+    wait_until((stream.directory / "merger0/status").exists, "the first status")
+    stream.start_merger(1, "a a\n" + outdated_line)
+    assert [manifest["missing_sources"] for manifest in stream.read_manifests()[1::2]] == [["b"]] * 10
+    stream.start_merger(1, "a a\nb b from=2020-01-01\n")
+    stream.wait_for_output(stream.merge_files())
+
+
+@pytest.mark.parametrize("absurd_ns", [-(2**63) + 10**6, -1, 0, 2**62, 2**63 - 10**6])
+def test_event_with_an_absurd_time_changes_no_slice_and_keeps_its_file(
+    stream: DirectoryStream, absurd_ns: int
+) -> None:
+    times_ns = [stream.start_ns + index * 99_999_000 for index in range(100)]
+    stream.write_file("a/absurd.stamps", [*times_ns[:50], absurd_ns, *times_ns[50:]])
+    stream.write_file("a/normal.stamps", times_ns[::3])
+    stream.start_publishers()
+    stream.start_mergers()
+    expected = stream.merge_files()
+    assert expected.count("\n") == 135
+    stream.wait_for_output(expected)
+    assert wait_until(stream.list_merged_files, "a file") == ["a/normal.stamps"]
+
+
+def test_file_that_loses_its_clock_identifier_differs_only_in_earlier_flags(
+    stream: DirectoryStream,
+) -> None:
+    stream.start_publishers()
+    stream.start_mergers()
+    clock = curlew.Clock(stream.runtime_directory)
+    with curlew.StampWriter(stream.directory / "a/mixed.stamps") as writer:
+        stream.start_ns = time.time_ns() // SLICE_NS * SLICE_NS - 8 * SECOND_NS
+        for event_id in range(100):
+            writer.append_event(clock, event_id)
+        stream.run_command("follow", *stream.merger_options, "--to", time.time_ns() + SECOND_NS)
+        now_ns = time.time_ns()
+        writer.append_stamp(curlew.Stamp(now_ns, now_ns - 1, now_ns + 1), 100)
+    streamed, merged = (
+        [line.split(",") for line in output.splitlines()[1:101]]
+        for output in (stream.run_follow().stdout, stream.merge_files())
+    )
+    assert [row[:5] for row in streamed] == [row[:5] for row in merged]
+    assert {row[5] for row in streamed} == {"0"}
+    assert "1" in {row[5] for row in merged}
+
+
+def falsify_blocks(data: bytearray, generator: random.Random) -> None:
+    """Changes the times and totals in block headers, and gives them valid checksums."""
+    offset = 128
+    while offset < len(data):
+        if generator.random() < 0.3:
+            field_offset, size = generator.choice([(10, 2), (64, 4), *((n, 8) for n in FIELDS)])
+            old = int.from_bytes(data[offset + field_offset :][:size], "little")
+            new = generator.choice([0, 1, -1, 2**63, 2**63 - 1, old + 1, old - SECOND_NS, old // 2])
+            start = offset + field_offset
+            data[start : start + size] = (new % 256**size).to_bytes(size, "little")
+            data[offset + 4 : offset + 8] = bytes(4)
+            suffix = struct.pack("<Q4s4x", offset, data[12:16])
+            checksum = zlib.crc32(data[offset : offset + 112] + suffix)
+            struct.pack_into("<I", data, offset + 4, checksum)
+        offset += 112 + struct.unpack_from("<I", data, offset + 12)[0]
+
+
+FIELDS = (16, 24, 32, 40, 48, 56, 72, 80, 88, 96)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_false_block_headers_stop_no_merger_and_affect_no_other_source(
+    stream: DirectoryStream, seed: int
+) -> None:
+    generator = random.Random(seed)
+
+    def draw_times() -> list[int]:
+        return [stream.start_ns + generator.randrange(3 * SECOND_NS) for _ in range(100)]
+
+    stream.write_file("a/feed.stamps", draw_times())
+    expected = [line.split(",")[:5] for line in stream.merge_files().splitlines()[1:]]
+    for index in range(30):
+        times_ns = sorted(draw_times()) if index % 2 else draw_times()
+        stream.write_file(f"b/{index}.stamps", times_ns, generator.choice([1, 10**6, 10**9]))
+    stream.start_publishers()
+    stream.start_mergers()
+    stream.wait_for_states(["complete"] * 20)
+    stream.kill_process("b")
+    for path in sorted(stream.directory.glob("b/*.stamps")):
+        falsify_blocks(data := bytearray(path.read_bytes()), generator)
+        path.write_bytes(data)
+    for index in range(2):
+        stream.kill_process(f"merger{index}")
+        (stream.directory / f"merger{index}").rename(stream.directory / f"old{index}")
+    stream.start_mergers()
+    rows = [line.split(",") for line in stream.run_follow("--sealed").stdout.splitlines()[1:]]
+    assert [row[:5] for row in rows if row[4].startswith("a/")] == expected
+    assert [int(row[0]) for row in rows if row[0]] == sorted(int(row[0]) for row in rows if row[0])
+    for name in list(stream.processes):
+        stream.kill_process(name)
