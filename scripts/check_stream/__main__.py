@@ -72,8 +72,8 @@ def main() -> int:
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     directory = Path(tempfile.mkdtemp(prefix="curlew-stream-"))
     print(f"Seed {options.seed}. The files stay in {directory} if the check fails.", flush=True)
-    with Fleet(directory, random.Random(options.seed)) as fleet:
-        fleet.loses_host_disk &= not options.plant
+    generator = random.Random(options.seed)
+    with Fleet(directory, generator, generator.random() < 0.3 and not options.plant) as fleet:
         has_passed = run_check(fleet, options.duration, options.plant)
     if has_passed:
         shutil.rmtree(directory)

@@ -9,7 +9,7 @@ import threading
 import time
 from pathlib import Path
 
-from programs import pause_processes, run_program
+from programs import pause_processes, run_program, wait_until
 
 from check_stream.fleet import HOST_RATES, SERIES, Fleet
 
@@ -63,9 +63,8 @@ class FaultInjector:
         names = [name for name in fleet.process_names if name.startswith(node + ".")]
         kinds = ["kill", "pause", "cut"]
         kinds += ["empty_disk", "old_disk"] if node == fleet.mergers[0] else []
-        if node in HOST_RATES:
-            is_loss_due = fleet.loses_host_disk and not fleet.record.disk_loss_ns
-            kinds += ["replace_writer", *["host_disk"] * (2 * is_loss_due)]
+        kinds += ["replace_writer"] if node in HOST_RATES else []
+        kinds += ["host_disk"] * 4 if node == fleet.record.lost_host and not fleet.record.disk_loss_ns else []
         kind = generator.choice(kinds)
         if not kind.endswith("_disk"):
             names = generator.sample(names, generator.randint(1, len(names)))
@@ -97,6 +96,7 @@ class FaultInjector:
             for name in names:
                 fleet.start_process(name)
             if kind == "host_disk":
+                wait_until((fleet.directory / node / "curlew-index/listing").exists, "a new index")
                 fleet.record.disk_loss_ns = time.time_ns()
             elif f"{node}.stream" in names and node == fleet.mergers[0]:
                 self.save_merger_disk(node)
@@ -105,7 +105,6 @@ class FaultInjector:
         """Keeps the number of the next file, so that the batch merge gets distinct names."""
         directory, lost_directory = self.fleet.directory / host, self.fleet.directory / "lost" / host
         with self.deletion_lock:
-            self.fleet.record.disk_loss_ns = time.time_ns()
             lost_directory.mkdir(parents=True)
             for path in directory.glob("[!.]*"):
                 path.rename(lost_directory / path.name)

@@ -30,12 +30,11 @@ MAX_MEMORY_MIB = 64
 class Fleet(contextlib.ExitStack):
     """A process is named NODE.ROLE, such as host0.publisher or merger1.nginx."""
 
-    def __init__(self, directory: Path, generator: random.Random) -> None:
+    def __init__(self, directory: Path, generator: random.Random, loses_host_disk: bool) -> None:
         super().__init__()
         self.directory = directory
         self.generator = generator
         self.mergers = [f"merger{index}" for index in range(generator.choice([2, 3, 3, 4]))]
-        self.loses_host_disk = generator.random() < 0.3
         self.network = Network()
         self.certificates = directory / "certificates"
         self.processes: dict[str, tuple[Process, contextlib.ExitStack]] = {}
@@ -55,6 +54,7 @@ class Fleet(contextlib.ExitStack):
         self.record = record.Record(
             [f"{host}/{series}.stamps" for host in HOST_RATES for series in SERIES],
             time.time_ns() // record.SLICE_NS * record.SLICE_NS,
+            lost_host=generator.choice(list(HOST_RATES)) if loses_host_disk else "",
         )
         self.writer_names = [f"{host}.{series}" for host in HOST_RATES for series in SERIES]
         self.reader_names = ["reader.complete", "reader.sealed"]
@@ -121,7 +121,7 @@ class Fleet(contextlib.ExitStack):
                 "start_ns": start_ns,
             }
         else:
-            states = ("complete", *(["gap"] if self.loses_host_disk else []))
+            states = ("complete", *(["gap"] if self.record.lost_host else []))
             states += ("gap", "sealed") if role == "sealed" else ()
             if role in self.reader_runs:  # A later reader may start in the past or the future.
                 offset_ns = self.generator.randrange(time.time_ns() + 10**9 - start_ns)
@@ -134,7 +134,7 @@ class Fleet(contextlib.ExitStack):
                 "mergers": [self.network.urls["reader", merger] for merger in self.mergers],
                 "from_ns": start_ns,
                 "sealed": role == "sealed",
-                "accept_gaps": self.loses_host_disk and role != "sealed",
+                "accept_gaps": bool(self.record.lost_host) and role != "sealed",
                 "ca_file": self.certificates / "ca.pem",
                 "cert_file": self.certificates / "client.pem",
                 "curlewctl": PROGRAM_DIRECTORY / "curlewctl",

@@ -57,7 +57,8 @@ class Record:
     # The batch merge of all files that were ever written, and the events that it has of lost disks.
     batch_events: Array = dataclasses.field(default_factory=lambda: np.zeros(0))
     lost_ids: Array = dataclasses.field(default_factory=lambda: np.zeros(0, "<u8"))
-    disk_loss_ns: int = 0
+    lost_host: str = ""
+    disk_loss_ns: int = 0  # When that host's new index existed.
     readers: list[ReaderRun] = dataclasses.field(default_factory=list)
     # For each disk and slice, its manifests in order. None means that it or its data was missing.
     manifests: dict[tuple[str, int], list[Manifest | None]] = dataclasses.field(

@@ -74,16 +74,18 @@ def check_revision(record: Record, revision: Revision, expected: Array) -> Viola
 
 
 def check_final_revision(record: Record, revision: Revision, expected: Array) -> Violations:
-    # The next publisher's gap ends at its start, which a slow machine can delay.
-    has_gap = revision.description["state"] == "gap" and record.disk_loss_ns != 0
-    if revision.description["state"] != "complete" and not has_gap:
-        yield "final_state", f"it still lacks {revision.description['missing_sources']}"
+    description = revision.description
+    lacking_hosts = description["missing_sources"] + description["gap_sources"]
+    has_gap = description["state"] == "gap" and lacking_hosts == [record.lost_host]
+    has_gap &= description["from_ns"] <= record.disk_loss_ns
+    if description["state"] != "complete" and not has_gap:
+        yield "final_state", f"it still lacks {lacking_hosts}"
     is_lost = np.isin(expected["event_id"], record.lost_ids)
     if len(ids := np.setdiff1d(expected["event_id"][~is_lost], revision.events["event_id"])):
         yield "final_events", f"it lacks {len(ids)} events, such as {int(ids[0]):#x}"
-    elif not has_gap and revision.description["from_ns"] > record.disk_loss_ns:
-        if not np.array_equal(revision.events, expected):
-            yield "final_events", "it differs from the batch merge"
+    # A lost event that the stream never saw changes the flags of its neighbours in the batch merge.
+    elif description["from_ns"] > record.disk_loss_ns and not np.array_equal(revision.events, expected):
+        yield "final_events", "it differs from the batch merge"
 
 
 def check_reader(record: Record, run: ReaderRun, batch: dict[int, Array]) -> Violations:

@@ -89,6 +89,7 @@ Result<> BlockBuffer::fetch_blocks(std::span<NewBlocks> blocks) {
         CURLEW_RETURN_IF_ERROR(add_piece(batch[index], *bytes, stays_in_memory, file_blocks));
       } else {
         file_blocks.error = bytes.error().message;
+        file_blocks.is_file_gone = bytes.error().kind == ErrorKind::kBadInput;
         file_blocks.has_timed_out = has_timed_out && bytes.error().kind == ErrorKind::kFailure;
       }
     }

@@ -213,6 +213,9 @@ class SliceUpdate {
         SourceOutcome& outcome = get_outcome(blocks.source_index);
         outcome.error = blocks.error.empty() ? "some blocks were not merged" : blocks.error;
         outcome.has_timed_out = outcome.has_timed_out || blocks.has_timed_out;
+        if (!blocks.is_file_gone) {
+          unread_indexes_.insert(blocks.source_index);
+        }
       }
     }
     if (merged) {
@@ -225,11 +228,18 @@ class SliceUpdate {
   void record_states() {
     for (std::size_t position = 0; position < listings_.size(); ++position) {
       SourceOutcome& outcome = get_outcome(listed_indexes_[position]);
-      if (!outcome.error.empty()) {
+      if (!listings_[position] || unread_indexes_.contains(outcome.source_index)) {
         continue;
       }
       const SourceListing& listing = *listings_[position];
       MergedSource& source = get_source(sources_[outcome.source_index].name);
+      if (!outcome.error.empty()) {
+        // A listed file is gone. Without a new version, the slice gets its events if it returns.
+        if (listing.watermark_ns >= job_.interval.end_ns) {
+          source.state = std::max(source.state, SourceState::kGap);
+        }
+        continue;
+      }
       for (const std::string& file_name : listing.unfinished_file_names) {
         source.add_unfinished_file(file_name);
       }
@@ -265,6 +275,7 @@ class SliceUpdate {
   std::vector<std::size_t> listed_indexes_;
   std::vector<Result<SourceListing>> listings_;
   std::vector<NewBlocks> blocks_;
+  std::set<std::size_t> unread_indexes_;  ///< The sources that have blocks which were not merged.
   std::size_t refreshed_count_ = 0;
 };
 

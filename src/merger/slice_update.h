@@ -75,6 +75,7 @@ struct NewBlocks {
   std::uint64_t end_offset = 0;  ///< The blocks before it were merged; 0 if none was.
   std::string error;             ///< Why the others were not.
   bool has_timed_out = false;
+  bool is_file_gone = false;
 };
 
 /// Identifies a stamp file in the stream. A source cannot choose another source's name.

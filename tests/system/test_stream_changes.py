@@ -51,9 +51,10 @@ class DirectoryStream(contextlib.ExitStack):
 
     def start_merger(self, index: int, sources: str = "a a\nb b\n", *arguments: object) -> None:
         (self.directory / f"sources{index}").write_text(sources)
+        position = self.merger_options.index(f"--merger=merger{index}")
         self.start_command(
             *(f"merger{index}", "stream", f"--sources=sources{index}", "--threads=2"),
-            *(f"--output-dir=merger{index}", f"--index={index}", "--from", self.start_ns),
+            *(f"--output-dir=merger{index}", f"--index={position}", "--from", self.start_ns),
             *(*self.merger_options, "--takeover-timeout=1h", *arguments),
         )
 
@@ -169,6 +170,42 @@ def test_file_with_an_event_from_before_the_retention_is_kept(stream: DirectoryS
     stream.write_file("a/old.stamps", [stream.start_ns, time.time_ns() - SECOND_NS])
     stream.write_file("a/recent.stamps", [time.time_ns() - SECOND_NS])
     assert wait_until(stream.list_merged_files, "a file") == ["a/recent.stamps"]
+
+
+def test_file_that_is_archived_too_early_is_a_gap_until_it_returns(stream: DirectoryStream) -> None:
+    stream.write_file("a/remaining.stamps", [stream.start_ns + 100_000_000])
+    stream.write_file("a/moved.stamps", [stream.start_ns + 200_000_000])
+    expected = stream.merge_files()
+    stream.start_publishers()
+    wait_until((stream.directory / "a/curlew-index/checkpoint").exists, "the index")
+    (stream.directory / "a/moved.stamps").rename(stream.directory / "archived")
+    stream.start_mergers()
+    stream.wait_for_states(["gap"] + ["complete"] * 19)
+    assert stream.run_follow("--accept-gaps").stdout.count("remaining.stamps") == 1
+    (stream.directory / "archived").rename(stream.directory / "a/moved.stamps")
+    stream.wait_for_output(expected)
+
+
+def test_slices_of_deleted_files_survive_the_replacement_of_every_merger(
+    stream: DirectoryStream,
+) -> None:
+    stream.write_file("a/feed.stamps", [stream.start_ns + index * 10**8 for index in range(100)])
+    expected = stream.merge_files()
+    stream.start_publishers()
+    stream.start_mergers()
+    wait_until(stream.list_merged_files, "the file")
+    (stream.directory / "a/feed.stamps").unlink()
+    for numbers in ([0, 1, 2], [1, 2], [3, 2, 1], [3, 2]):
+        for name in [name for name in stream.processes if name.startswith("merger")]:
+            stream.kill_process(name)
+        stream.merger_options = [f"--merger=merger{number}" for number in numbers]
+        for number in numbers:
+            stream.start_merger(number)
+        stream.wait_for_output(expected)
+        if len(numbers) == 2:
+            for option in stream.merger_options:
+                stream.merger_options = [option]
+                stream.wait_for_output(expected)
 
 
 def test_removal_of_a_lost_host_ends_the_wait_for_it(stream: DirectoryStream) -> None:
