@@ -72,4 +72,7 @@ def run_reader(log_path: str, **options: object) -> None:
 
 
 if __name__ == "__main__":
-    (run_writer if sys.argv[1] == "writer" else run_reader)(**json.loads(sys.argv[2]))
+    if sys.argv[1] == "writer":
+        run_writer(**json.loads(sys.argv[2]))
+    else:
+        run_reader(**json.loads(sys.argv[2]))

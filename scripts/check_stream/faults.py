@@ -4,6 +4,7 @@ import collections
 import concurrent.futures
 import contextlib
 import random
+import resource
 import shutil
 import threading
 import time
@@ -64,7 +65,12 @@ class FaultInjector:
         kinds = ["kill", "pause", "cut"]
         kinds += ["empty_disk", "old_disk"] if node == fleet.mergers[0] else []
         kinds += ["replace_writer"] if node in HOST_RATES else []
-        kinds += ["host_disk"] * 4 if node == fleet.record.lost_host and not fleet.record.disk_loss_ns else []
+        kinds += ["write_error"] if node in fleet.mergers else []
+        kinds += (
+            ["host_disk"] * 4
+            if node == fleet.record.lost_host and not fleet.record.disk_loss_ns
+            else []
+        )
         kind = generator.choice(kinds)
         if not kind.endswith("_disk"):
             names = generator.sample(names, generator.randint(1, len(names)))
@@ -80,6 +86,13 @@ class FaultInjector:
         elif kind == "pause":
             with pause_processes([-fleet.processes[name][0].pid for name in names]):
                 time.sleep(duration)
+        elif kind == "write_error":
+            # As on a full disk, a write of a slice ends partway.
+            process, stack = fleet.processes.pop(name := f"{node}.stream")
+            with stack:
+                resource.prlimit(process.pid, resource.RLIMIT_FSIZE, (8192, 8192))
+                time.sleep(duration)
+            fleet.start_process(name)
         elif kind == "replace_writer":
             with pause_processes([fleet.processes[f"{node}.publisher"][0].pid]):
                 fleet.close_writer(name := f"{node}.{generator.choice(SERIES)}")
@@ -103,7 +116,10 @@ class FaultInjector:
 
     def replace_host_disk(self, host: str) -> None:
         """Keeps the number of the next file, so that the batch merge gets distinct names."""
-        directory, lost_directory = self.fleet.directory / host, self.fleet.directory / "lost" / host
+        directory, lost_directory = (
+            self.fleet.directory / host,
+            self.fleet.directory / "lost" / host,
+        )
         with self.deletion_lock:
             lost_directory.mkdir(parents=True)
             for path in directory.glob("[!.]*"):
@@ -123,7 +139,9 @@ class FaultInjector:
             shutil.rmtree(fleet.directory / merger)
             (fleet.directory / merger).mkdir()
             if restores_backup and (fleet.directory / "backup").exists():
-                shutil.copytree(fleet.directory / "backup", fleet.directory / merger, dirs_exist_ok=True)
+                shutil.copytree(
+                    fleet.directory / "backup", fleet.directory / merger, dirs_exist_ok=True
+                )
 
     def delete_merged_files(self, host: str) -> None:
         archive = self.fleet.directory / "archive" / host

@@ -82,7 +82,7 @@ class Fleet(contextlib.ExitStack):
             self.network.add_link(link, self.addresses[link[1]])
         for node in self.addresses:
             (self.directory / node).mkdir()
-        self.callback(lambda: [self.kill_process(name) for name in list(self.processes)])
+        self.callback(self.kill_processes)
         for name in self.process_names:
             self.start_process(name)
 
@@ -165,6 +165,10 @@ class Fleet(contextlib.ExitStack):
         if name in self.reader_names:
             self.reader_runs[name.split(".")[1]].is_running = False
 
+    def kill_processes(self) -> None:
+        for name in list(self.processes):
+            self.kill_process(name)
+
     def inspect_process(self, name: str) -> None:
         process = self.processes[name][0]
         if process.poll() is not None:
@@ -232,7 +236,9 @@ class Fleet(contextlib.ExitStack):
     def record_writers(self) -> None:
         """Requires that all writers have ended."""
         self.record.end_ns = (time.time_ns() // record.SLICE_NS + 2) * record.SLICE_NS
-        logs = [np.fromfile(path, record.APPEND_TYPE) for path in self.directory.glob("logs/*.appends")]
+        logs = [
+            np.fromfile(path, record.APPEND_TYPE) for path in self.directory.glob("logs/*.appends")
+        ]
         self.record.appends = np.sort(np.concatenate(logs), order="event_id")
         self.record.batch_events = self.merge_files("batch", ["host?", "archive/*", "lost/*"])
         if any(self.directory.glob("lost/*/*.stamps")):

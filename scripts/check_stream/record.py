@@ -72,9 +72,10 @@ def decode_manifest(data: bytes) -> Manifest:
     """Follows docs/reference/stream-directory.md."""
     buffer = ctypes.create_string_buffer(1 << 17)
     size = ZSTD.ZSTD_decompress(buffer, len(buffer), data[16:], len(data) - 16)
-    if size < 0 or data[:16] != b"\x89CURLEWM" + struct.pack("<II", 1, zlib.crc32(buffer[:size])):
+    fields = buffer.raw[:size]
+    if size < 0 or data[:16] != b"\x89CURLEWM" + struct.pack("<II", 1, zlib.crc32(fields)):
         raise ValueError("invalid manifest")
-    stream = io.BytesIO(buffer.raw[:size])
+    stream = io.BytesIO(fields)
 
     def read_fields(layout: str) -> tuple[Any, ...]:
         return struct.unpack("<" + layout, stream.read(struct.calcsize("<" + layout)))

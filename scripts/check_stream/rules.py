@@ -84,7 +84,9 @@ def check_final_revision(record: Record, revision: Revision, expected: Array) ->
     if len(ids := np.setdiff1d(expected["event_id"][~is_lost], revision.events["event_id"])):
         yield "final_events", f"it lacks {len(ids)} events, such as {int(ids[0]):#x}"
     # A lost event that the stream never saw changes the flags of its neighbours in the batch merge.
-    elif description["from_ns"] > record.disk_loss_ns and not np.array_equal(revision.events, expected):
+    elif description["from_ns"] > record.disk_loss_ns and not np.array_equal(
+        revision.events, expected
+    ):
         yield "final_events", "it differs from the batch merge"
 
 

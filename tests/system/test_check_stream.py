@@ -13,3 +13,4 @@ def test_stream_keeps_its_promises_and_planted_violations_are_caught() -> None:
     )
     assert result.returncode == 0, result.stdout + result.stderr
     assert result.stdout.count(": caught\n") == 18
+    assert "unsynchronized: 0," not in result.stdout

@@ -95,7 +95,9 @@ class DirectoryStream(contextlib.ExitStack):
         wait_until(lambda: self.run_follow().stdout == expected, "the batch merge's output")
 
     def list_merged_files(self, *arguments: object) -> list[str]:
-        result = self.run_command("list-merged", "a", "--source=a", *self.merger_options, *arguments)
+        result = self.run_command(
+            "list-merged", "a", "--source=a", *self.merger_options, *arguments
+        )
         assert result.returncode == 0, result.stderr
         return result.stdout.splitlines()
 
@@ -228,7 +230,9 @@ def test_merger_with_an_outdated_list_calls_no_slice_complete(
     stream.start_merger(0)
     wait_until((stream.directory / "merger0/status").exists, "the first status")
     stream.start_merger(1, "a a\n" + outdated_line)
-    assert [manifest["missing_sources"] for manifest in stream.read_manifests()[1::2]] == [["b"]] * 10
+    assert [manifest["missing_sources"] for manifest in stream.read_manifests()[1::2]] == [
+        ["b"]
+    ] * 10
     stream.start_merger(1, "a a\nb b from=2020-01-01\n")
     stream.wait_for_output(stream.merge_files())
 
