@@ -86,3 +86,26 @@ The incident rules first took 17 s for an evaluation at 40,000 quiet hosts, and 
 the storm of 4,000, and not measured again at 40,000. The older group `curlew-fleet` takes 5 to 19 s at 4,000 hosts on this machine, and 24 s at 40,000, against its interval of 5 s.
 
 The audit's grouping took 8.8 s in its worst case: 4,000 hosts with a dead server for a month, and 100 unrelated faults each.
+
+## A second review
+
+About 35 new live scenarios of 4 to 24 hosts ran for 150 s each, with relays, PTP sources, hubs, partitions, flapping routes, slow polls and colluding servers.
+These were wrong:
+
+| Symptom | Cause | Change |
+| --- | --- | --- |
+| Two of three servers stepped by 50 ms, and the honest one "gives a wrong time". When all stepped, there was no incident after 4 s. | The hosts follow the majority after a contradiction, and only the verdicts were evidence. | A contradiction is a fault of every path of the host, in place of the verdicts that begin within a minute of it. |
+| Three liars of six gave 78 incidents in the audit, mostly dead servers and cut sites. | The daemon ignored the verdicts during a contradiction, and the audit did not. | The audit ignores them too: one incident. |
+| The audit omitted the host whose fault ended last, and a host that was cut off alone. It listed a small lie twice. | Only one observation decided each fault, and it had no unsynchronized hosts. | Observations that share most of their evidence are one incident. |
+| A site whose series had stopped or vanished gave "No incident", as did dead hosts under `--label site=NAME`. | Only `up == 0` showed an unreachable host. | A host is unreachable if its metrics are over 2 minutes old, or have vanished in the last hour. |
+| With 128 exporters that did not answer, every later one was down too. | All requests had one deadline. | Each batch has its own. |
+
+The audit also drops an unknown direction of under a minute next to a known one, which made the storm's two false incidents. Three shorter storms did not
+reproduce those, so only a unit test shows this.
+
+Two limits remain, because the hosts have no evidence against them. A forward detour of 3 ms with a simultaneous step of the server by -3 ms is exactly a reverse detour.
+And if two of three servers drift at 10 ppm, hosts that are far from them follow without a contradiction, and outvote the third.
+
+The group `curlew-fleet` took 5.8 s for an evaluation at 4,000 quiet hosts (the sum of each rule's median of three queries, at a load of about 70). Prometheus reads every series
+that a selector matches, and the rules read those of each path 16 times. They now select by label, or record the few faulty paths once: 1.4 s, and 1.2 s in the benchmark's storm,
+which changes no verdict. The rules without a duration moved to a group with an interval of 15 s, which takes 0.9 s. A condition on a path must now hold at four instants 5 s apart, not at every scrape.

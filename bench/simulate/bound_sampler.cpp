@@ -23,12 +23,9 @@ std::optional<AnswerBoundTerms> split_answer_bound(const Reading& reading,
   const Duration shift_margin =
       std::ranges::find(status.servers, path->name, &ServerStatus::name)->diagnostics.shift_margin;
 
-  // Route compensation makes the served interval narrower than these terms.
   const Duration half_width{(reading.latest_ns - reading.earliest_ns) / 2};
   Duration remainder = half_width;
-  const Duration server_error = take_part(remainder, terms.root_distance);
-  const Duration drift = take_part(remainder, terms.rate_uncertainty);
-  Duration path_part = take_part(remainder, terms.path);
+  auto [path_part, server_error, drift] = take_bound_terms(remainder, terms);
   const Duration path_delay = take_part(path_part, fixed_delay);
   const Duration margins = take_part(path_part, shift_margin / 2) + remainder +
                            Duration(reading.get_bound_ns()) - half_width;

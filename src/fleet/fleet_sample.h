@@ -47,6 +47,10 @@ struct FleetSample {
   double value = 0;
 };
 
+/// Replaces the control characters of ASCII and of UTF-8 (U+0080 to U+009F) with '?', so that text
+/// from a response cannot add a line or drive a terminal.
+[[nodiscard]] std::string replace_control_characters(std::string_view text);
+
 /// Converts the Prometheus text format of one exporter. Its own label `site` precedes `host.site`.
 [[nodiscard]] Result<std::vector<FleetSample>> parse_exporter_text(std::string_view text,
                                                                    const ObservedHost& host);

@@ -6,8 +6,8 @@
 #include <map>
 
 #include "common/number_text.h"
-#include "common/text.h"
 #include "common/time_text.h"
+#include "fleet/fleet_sample.h"
 
 namespace curlew {
 namespace {
@@ -79,10 +79,8 @@ std::string format_headline(const FleetObservation& observation, const Incident&
 std::string format_incident_text(const FleetObservation& observation,
                                  const IncidentGrouping& grouping, std::size_t max_host_count) {
   std::string text;
-  // Labels must not add a line or drive the terminal.
-  const auto add_line = [&text](std::string line) {
-    std::ranges::replace_if(line, is_control_character, '?');
-    text += line + '\n';
+  const auto add_line = [&text](std::string_view line) {
+    text += replace_control_characters(line) + '\n';
   };
   const auto format_faults = [&](HostFaultKind kind) {
     return format_count(count_host_faults(observation, kind));

@@ -118,6 +118,18 @@ class ResponseReader final : public nlohmann::json_sax<nlohmann::json> {
 
 }  // namespace
 
+std::string replace_control_characters(std::string_view text) {
+  std::string result;
+  for (const char character : text) {
+    if (result.ends_with('\xc2') && (static_cast<unsigned char>(character) & 0xe0) == 0x80) {
+      result.back() = '?';
+    } else {
+      result += is_control_character(character) ? '?' : character;
+    }
+  }
+  return result;
+}
+
 Result<std::vector<FleetSample>> parse_exporter_text(std::string_view text,
                                                      const ObservedHost& host) {
   static const std::map<std::string_view, FleetMetric> metrics_by_name = {
@@ -191,8 +203,7 @@ Result<std::vector<FleetSample>> parse_query_response(std::string_view body, Fle
         const auto* const type = std::ranges::find(kErrorTypes, reader.fields["errorType"]);
         message = type != kErrorTypes.end() ? *type : key;
       }
-      std::ranges::replace_if(message, is_control_character, '?');
-      return make_failure("Prometheus reports: {}", message);
+      return make_failure("Prometheus reports: {}", replace_control_characters(message));
     }
   }
   if (!is_valid || reader.fields["status"] != "success" ||

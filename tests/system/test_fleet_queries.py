@@ -158,6 +158,19 @@ def test_quotes_the_error_of_a_query_without_credentials() -> None:
         assert "too many samples?\n" in run_fleet(f"--prometheus=http://{address}").stderr
 
 
+def test_label_cannot_drive_the_terminal() -> None:
+    with start_web_server(200, 'curlew_daemon_up{site="é\x1b[2J\x9b2J\\n"} 0\n') as (address, _):
+        assert "hosts of site é?[2J?2J?;" in run_fleet(address).stdout
+
+
+def test_names_a_prometheus_that_does_not_answer() -> None:
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        url = f"http://127.0.0.1:{listener.getsockname()[1]}"
+        result = run_fleet(f"--prometheus={url}", "--timeout=200ms")
+    assert (result.returncode, result.stdout) == (1, "")
+    assert f"{url}: Timeout" in result.stderr
+
+
 def test_exporters_of_an_older_release_and_of_another_program() -> None:
     with (
         start_web_server(200, "curlew_daemon_up 1\r\ncurlew_synchronized 0 17\r\n") as (old, _),

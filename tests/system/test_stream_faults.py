@@ -4,6 +4,7 @@ import concurrent.futures
 import contextlib
 import functools
 import random
+import re
 import shutil
 import signal
 import subprocess
@@ -18,6 +19,7 @@ import numpy as np
 import pytest
 from curlew_daemon import Host, start_local_servers
 from programs import Value, pause_processes, stop_process, wait_until
+from prometheus import ALERT_RULES
 from stream_cluster import SLICE_NS, StreamCluster, get_slice_start
 
 SECOND_NS = 10**9
@@ -157,6 +159,8 @@ def test_slice_without_a_source_is_sealed_and_names_it_until_its_revision(
         wait_until(
             lambda: has_metric('curlew_stream_source_missing_seconds{source="host1"}'), "the metric"
         )
+        for name in re.findall(r"curlew_stream_\w+", ALERT_RULES.read_text()):
+            assert has_metric(f"# TYPE {name} "), name
         complete_batches = follow_cluster(cluster, from_ns=start_ns, to_ns=end_ns)
         reading = run_in_background(lambda: next(complete_batches))
         with pytest.raises(TimeoutError):

@@ -119,7 +119,9 @@ class PrometheusClient {
     }
     const std::vector<Result<HttpResponse>> responses = client_.run_requests(std::move(requests));
     for (std::size_t index = 0; index < responses.size(); ++index) {
-      CURLEW_RETURN_IF_ERROR(responses[index]);
+      if (!responses[index]) {
+        return make_failure("{}: {}", url_, responses[index].error().message);
+      }
       CURLEW_ASSIGN_OR_RETURN(auto result, read_response(*responses[index], queries[index].metric));
       std::ranges::move(result, std::back_inserter(samples));
     }
@@ -184,9 +186,9 @@ Result<> check_distinct_instances(const std::vector<FleetSample>& samples) {
   }
   if (10 * duplicates.size() > instances.size()) {
     return make_failure(
-        "several series of curlew_daemon_up have the label instance={}; give each host its own "
+        "several series of curlew_daemon_up have the label instance=\"{}\"; give each host its own "
         "instance, or select one job or replica with --label",
-        quote_promql_text(duplicates.front()));
+        replace_control_characters(duplicates.front()));
   }
   return {};
 }

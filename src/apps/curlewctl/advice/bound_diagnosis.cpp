@@ -120,6 +120,14 @@ Duration take_part(Duration& remainder, Duration limit) {
   return part;
 }
 
+BoundTerms take_bound_terms(Duration& half_width, const BoundTerms& terms) {
+  BoundTerms parts;
+  parts.root_distance = take_part(half_width, terms.root_distance);
+  parts.rate_uncertainty = take_part(half_width, terms.rate_uncertainty);
+  parts.path = take_part(half_width, terms.path);
+  return parts;
+}
+
 CauseSizes split_half_width(const PathDescription& path, std::span<const PathDescription> paths) {
   using enum BoundCause;
   CauseSizes sizes;

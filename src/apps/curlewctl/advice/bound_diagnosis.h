@@ -37,6 +37,11 @@ struct CauseSizes {
 /// Removes up to `limit` from `remainder`, and returns the removed amount.
 Duration take_part(Duration& remainder, Duration limit);
 
+/// Removes `terms` from `half_width`, that of a served answer, and returns the parts that it had.
+/// The page can be one vote ahead of the status, and route compensation removes part of the path's
+/// term, so that term comes last.
+BoundTerms take_bound_terms(Duration& half_width, const BoundTerms& terms);
+
 /// Divides the half width of `path`, a measured element of `paths`, among the causes.
 [[nodiscard]] CauseSizes split_half_width(const PathDescription& path,
                                           std::span<const PathDescription> paths);

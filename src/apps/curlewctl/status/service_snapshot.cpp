@@ -50,15 +50,12 @@ bool is_limited_by_width(ServiceLimit limit) {
 BoundComposition decompose_bound(const Reading& reading, const BoundTerms& terms,
                                  const HostStatus& host) {
   const Duration half_width{(reading.latest_ns - reading.earliest_ns) / 2};
-  // The page can be one vote ahead of the status, and route compensation removes part of the
-  // path's term.
-  const Duration server_error = std::min(terms.root_distance, half_width);
-  const Duration path_delay = std::max(
-      std::min(terms.path, half_width - server_error - terms.rate_uncertainty), Duration::zero());
-  return {.path_delay = path_delay,
+  Duration remainder = half_width;
+  const BoundTerms parts = take_bound_terms(remainder, terms);
+  return {.path_delay = parts.path,
           .limiting_server = find_limiting_server(host),
-          .server_error = server_error,
-          .drift = half_width - server_error - path_delay,
+          .server_error = parts.root_distance,
+          .drift = parts.rate_uncertainty + remainder,
           .midpoint_offset = Duration(reading.get_bound_ns()) - half_width};
 }
 
