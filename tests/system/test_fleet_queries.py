@@ -15,7 +15,14 @@ import pytest
 from curlew_daemon import Host, start_local_servers
 from fleet_runs import read_fleet_report
 from nts_servers import CertificateAuthority
-from programs import SOURCE_DIRECTORY, find_free_port, run_program, start_program, stop_process, wait_until
+from programs import (
+    SOURCE_DIRECTORY,
+    find_free_port,
+    run_program,
+    start_program,
+    stop_process,
+    wait_until,
+)
 from prometheus import run_promtool, start_prometheus
 
 PASSWORD = "s3cret-word"
@@ -195,7 +202,9 @@ def test_daemon_of_an_older_release_does_not_vouch_for_its_servers(tmp_path: Pat
 
 def test_exporter_does_not_time_out_behind_many_that_do_not_answer() -> None:
     with contextlib.ExitStack() as stack:
-        listeners = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(128)]
+        listeners = [
+            stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(128)
+        ]
         targets = [f"127.0.0.1:{listener.getsockname()[1]}" for listener in listeners]
         healthy_target = stack.enter_context(start_web_server(200, HEALTHY_METRICS))[0]
         report = read_fleet_report(*targets, healthy_target)
