@@ -78,10 +78,14 @@ void BackgroundHosts::run_next_poll(const FifoQueue& queue) {
   }
   // A lower limit takes effect when the next request would have been due.
   if (const RequestLimit& limit = host.gate.get_limit(); now >= limit.resume_time) {
-    const double rate =
-        compute_mean_rate(is_reply_outstanding ? std::min(limit.rate, 1.0) : limit.rate);
-    rate_sum_ += rate - std::exchange(host.rate, rate);
+    host.rate_limit = is_reply_outstanding ? std::min(limit.rate, 1.0) : limit.rate;
   }
+  const Duration min_gap = host.limiter.get_min_request_gap();
+  const double rate = compute_mean_rate(
+      min_gap > Duration::zero()
+          ? std::min(host.rate_limit, to_seconds(poll_interval_) / to_seconds(min_gap))
+          : host.rate_limit);
+  rate_sum_ += rate - std::exchange(host.rate, rate);
   due_polls_.emplace(
       host.interval_start + poll_interval_ * ++host.next_request_index / host.request_count, index);
   host.next_request_index %= host.request_count;
@@ -102,27 +106,40 @@ void BackgroundHosts::send_request(std::size_t index, ScenarioTime time, const F
   Representative& host = representatives_[index];
   const ScenarioTime dequeue_time = queue.find_dequeue_time(time);
   ScenarioTime receive_time = dequeue_time;
-  for (const Direction direction : {Direction::kForward, Direction::kReverse}) {
+  const auto add_path_delay = [&](Direction direction) {
     if (receive_time != kNever && !paths_.empty()) {
       const ScenarioTime arrival_time =
           paths_[index % paths_.size()].draw_arrival(direction, time).time;
       receive_time = arrival_time == kNever ? kNever : receive_time + (arrival_time - time);
     }
-  }
+    return receive_time;
+  };
+  const ScenarioTime service_start_time = add_path_delay(Direction::kForward);
+  add_path_delay(Direction::kReverse);
+  host.limiter.record_request(CounterTime{time});
+  host.gate.set_limit(host.limiter.get_limit(), [&] { return random_.draw_uniform(); });
   if (host.pending_replies.size() == ClientAssociation::kRequestWindowSize) {
     // A host accepts no reply to an older request.
     host.pending_replies.erase(host.pending_replies.begin());
   }
   const bool is_lost = receive_time - time >= kMaxPacketLifetime;
   const bool follows_loss = std::exchange(host.was_request_lost, is_lost);
-  if (!is_lost) {
-    host.pending_replies.push_back(
-        {.send_time = CounterTime{time},
-         .receive_time = CounterTime{receive_time + queue.get_service_time()},
-         .residence_time =
-             queue.get_service_time() + (stamps_on_arrival_ ? dequeue_time - time : Duration{}),
-         .follows_loss = follows_loss});
+  if (is_lost) {
+    return;
   }
+  const Duration residence_time =
+      queue.get_service_time() + (stamps_on_arrival_ ? dequeue_time - time : Duration{});
+  const UnixTime transmit_time{service_start_time + queue.get_service_time()};
+  const Exchange exchange{.counter_send = CounterTime{time},
+                          .server_receive = transmit_time - residence_time,
+                          .server_transmit = transmit_time,
+                          .counter_receive = CounterTime{receive_time + queue.get_service_time()}};
+  host.load_estimator.add_exchange(exchange, Rate{}, host.demand > 1);
+  host.pending_replies.push_back({.send_time = exchange.counter_send,
+                                  .receive_time = exchange.counter_receive,
+                                  .residence_time = residence_time,
+                                  .follows_loss = follows_loss,
+                                  .is_load_suspected = host.load_estimator.is_load_suspected()});
 }
 
 double BackgroundHosts::draw_demand() {

@@ -9,12 +9,13 @@
 #include "bench/sim/fifo_queue.h"
 #include "bench/sim/network_path.h"
 #include "host/polling/request_limiter.h"
+#include "host/polling/server_load.h"
 
 namespace curlew::sim {
 
 /// The request rate of one server's background hosts.
 ///
-/// A few hundred representatives run the daemon's RequestLimiter and RequestGate on the delays of
+/// A few hundred representatives run the daemon's RequestLimiter, with its inputs, on the delays of
 /// the network and of the server's queue. The rate is the mean of what their limits permit of the
 /// demand. They have no estimator, so the demand is that of the simulated hosts.
 class BackgroundHosts {
@@ -39,6 +40,7 @@ class BackgroundHosts {
 
  private:
   struct Representative {
+    ServerLoadEstimator load_estimator;
     RequestLimiter limiter;
     RequestGate gate;
     ScenarioTime interval_start{};
@@ -49,6 +51,8 @@ class BackgroundHosts {
     bool was_request_lost = false;
     /// Oldest first.
     std::vector<ReplyTiming> pending_replies;
+    /// The limit that is in effect.
+    double rate_limit = 1;
     /// Its term of `rate_sum_`.
     double rate = 1;
   };

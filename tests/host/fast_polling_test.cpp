@@ -109,14 +109,12 @@ TEST_F(FastPollingTest, RespectsMinPollInterval) {
   host->reconfigure(settings, read_counter());
   run_for(2min);
   fill_queues();
-  EXPECT_NEAR(measure_request_rate(30min), 1.95, 0.05);
+  EXPECT_NEAR(measure_request_rate(5min), 1.95, 0.05);
 }
 
 TEST_F(FastPollingTest, MeasuresANewRouteAndSavesAsUsual) {
   set_one_way_delay(1600us);
-  const double first_rate = measure_request_rate(20s);
-  EXPECT_OPEN_BUG(first_rate, testing::Gt(4), testing::Gt(1.8),
-                  "journal/bug-request-rates-miss-first-limits.md");
+  EXPECT_GT(measure_request_rate(20s), 4);
   run_for(2min);
   EXPECT_NEAR(count_saves(1min), 6, 1);
   set_one_way_delay(100us);
@@ -128,7 +126,7 @@ TEST_F(FastPollingTest, MeasuresANewRouteAndSavesAsUsual) {
 TEST_F(FastPollingTest, MeasuresANewRouteWithinSixSeconds) {
   set_one_way_delay(1600us);
   const double request_rate = measure_request_rate(6s);
-  EXPECT_OPEN_BUG(request_rate, testing::Gt(4), testing::Gt(1.2),
+  EXPECT_OPEN_BUG(request_rate, testing::Gt(4), testing::Gt(2),
                   "journal/bug-request-rates-miss-first-limits.md");
 }
 
@@ -155,7 +153,7 @@ TEST_F(FastPollingTest, PathThatIsTooLongForAnAnswerIsNotPolledFaster) {
   expect_regular_rate();
 }
 
-TEST_F(FastPollingTest, SlowServerWithoutLoadIsPolledFasterBehindAForwardQueue) {
+TEST_F(FastPollingTest, SlowServerIsPolledFasterOnlyAfterItWasSeenIdle) {
   kill_host();
   fill_queues();
   // The queue is in the forward direction, so it may be the server's own.
@@ -169,7 +167,7 @@ TEST_F(FastPollingTest, SlowServerWithoutLoadIsPolledFasterBehindAForwardQueue) 
   }
   start_host();
   run_for(2min);
-  EXPECT_GT(measure_request_rate(5min), 6);
+  EXPECT_NEAR(measure_request_rate(5min), 1, 0.01);
 
   is_idle = true;
   run_for(20min);
@@ -180,10 +178,7 @@ TEST_F(FastPollingTest, SlowServerWithoutLoadIsPolledFasterBehindAForwardQueue) 
 TEST_F(FastPollingTest, BacksOffWhenExtraRequestsOverloadTheServer) {
   fill_queues();
   share_first_server(700ms);
-  const double request_rate = measure_request_rate(30min);
-  EXPECT_GT(request_rate, 0.9);
-  EXPECT_OPEN_BUG(request_rate, testing::Le(1.01), testing::Lt(0.9 / 0.7),
-                  "journal/bug-probing-overloads-busy-servers.md");
+  EXPECT_NEAR(measure_request_rate(30min), 1.005, 0.005);
 }
 
 // The controller settles at 2 to 3 requests a second, depending on the queues that it sees.

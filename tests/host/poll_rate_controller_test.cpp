@@ -43,12 +43,14 @@ TEST_F(PollRateControllerTest, OnlyAQueueOnAPathThatDecidesAWideBoundAddsPolls) 
   EXPECT_EQ(run_congested_intervals(40), 1);
 }
 
-TEST_F(PollRateControllerTest, EachSeriesOfLossesHalvesTheCeilingAndSlowsItsRecovery) {
+TEST_F(PollRateControllerTest, EachOverloadHalvesTheLimitAndSlowsItsRecovery) {
   for (const int expected_delay : {256, 1024, 4096, 4096}) {
     EXPECT_EQ(run_congested_intervals(24), 8);
-    for (int index = 0; index < 6; ++index) {
-      controller.record_loss(8);
-    }
+    response_time = 30ms;
+    run_congested_intervals(2);
+    response_time = 1ms;
+    // The whole fleet must see the overload before any host ends it.
+    EXPECT_EQ(run_congested_intervals(2), 8);
     int interval_count = 0;
     while (run_congested_intervals(1) == 4) {
       ++interval_count;
@@ -58,7 +60,14 @@ TEST_F(PollRateControllerTest, EachSeriesOfLossesHalvesTheCeilingAndSlowsItsReco
   }
 }
 
-TEST_F(PollRateControllerTest, LongDetourGetsNoExtraPolls) {
+TEST_F(PollRateControllerTest, LimitStaysWithinTheServerCapacity) {
+  for (const int capacity : {1, 3, 8, 2}) {
+    controller.set_server_capacity(capacity);
+    EXPECT_EQ(run_congested_intervals(40), capacity);
+  }
+}
+
+TEST_F(PollRateControllerTest, LongDetourCountsAsOneOverload) {
   run_congested_intervals(40);
   response_time = 30ms;
   EXPECT_EQ(run_congested_intervals(600), 1);
@@ -69,13 +78,13 @@ TEST_F(PollRateControllerTest, LongDetourGetsNoExtraPolls) {
 TEST_F(PollRateControllerTest, LossesHalveTheLimitOnlyBehindAStandingQueue) {
   run_congested_intervals(40);
   for (int index = 0; index < 100; ++index) {
-    controller.record_loss(8);
+    controller.record_loss();
     run_intervals(2, 10, 0);
     run_congested_intervals(10);
   }
   EXPECT_EQ(run_congested_intervals(10), 8);
   for (int index = 0; index < 8; ++index) {
-    controller.record_loss(8);
+    controller.record_loss();
     run_congested_intervals(5);
   }
   EXPECT_EQ(controller.get_request_count(), 4);

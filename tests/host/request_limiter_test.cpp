@@ -19,7 +19,8 @@ class RequestLimiterTest : public testing::Test {
   /// Sends the next request as early as the limit and the demand permit.
   void add_reply(Duration round_trip, bool follows_loss = false) {
     now += round_to_duration(1e9 / std::min(get_rate(), demand));
-    limiter.record_reply({now, now + round_trip, residence_time, follows_loss}, demand, 1s);
+    limiter.record_reply({now, now + round_trip, residence_time, follows_loss, is_load_suspected},
+                         demand, 1s);
   }
 
   void add_replies(int count, Duration round_trip) {
@@ -45,6 +46,7 @@ class RequestLimiterTest : public testing::Test {
   RequestLimiter limiter;
   CounterTime now{1h};
   double demand = 1;
+  bool is_load_suspected = true;
   Duration residence_time = 5us;
   std::mt19937 random_engine{1};
 };
@@ -81,6 +83,47 @@ TEST_F(RequestLimiterTest, RandomRepliesKeepTheInvariant) {
     }
   }
   EXPECT_GT(halving_count, 1000);
+}
+
+TEST_F(RequestLimiterTest, RateStaysAboveARandomDemandWithoutEvidenceOfLoad) {
+  is_load_suspected = false;
+  for (int index = 0; index < 10'000; ++index) {
+    demand = static_cast<double>(1 + random_engine() % 100);
+    add_reply(100us + Duration{random_engine() % 900'000}, random_engine() % 5 == 0);
+    ASSERT_GE(get_rate(), RequestLimiter::kHeadroom * demand);
+  }
+}
+
+TEST_F(RequestLimiterTest, HalvingIsEvidenceOfLoadForALimitedTime) {
+  is_load_suspected = false;
+  add_replies(10, 100us);
+  add_reply(20ms);
+  demand = 10'000;
+  for (int index = 0; index < RequestLimiter::kOverloadMemoryReplyCount; ++index) {
+    const double old_rate = get_rate();
+    add_reply(100us);
+    ASSERT_LE(get_rate(), old_rate * (1 + RequestLimiter::kRateIncrease));
+  }
+  add_reply(100us);
+  EXPECT_GT(get_rate(), demand);
+}
+
+TEST_F(RequestLimiterTest, RequestsFromBeforeAHalvingCauseNoFurtherOne) {
+  add_replies(10, 100us);
+  for (const Duration round_trip : {20s, 25s, 30s, 35s}) {
+    add_reply(round_trip);
+    EXPECT_GE(get_rate(), 0.625);
+  }
+}
+
+TEST_F(RequestLimiterTest, VeryLateReplyDelaysRequestsOnlyUntilTheNextReply) {
+  add_replies(10, 100us);
+  add_reply(3s);
+  limiter.record_request(now + 3s);
+  EXPECT_EQ(limiter.get_limit().resume_time, now + 9s);
+  now += 3s;
+  add_reply(100us);
+  EXPECT_LT(limiter.get_limit().resume_time, now);
 }
 
 TEST_F(RequestLimiterTest, GrowingQueueHalvesTheRateDownToItsMinimum) {

@@ -111,6 +111,21 @@ TEST(LoadSheddingTest, FleetThatBootsAtOnceAnswersWithinASecond) {
   EXPECT_LT(get_max_wait_ms(score), 700);
 }
 
+TEST(LoadSheddingTest, FleetThatStartsInOverloadAnswersAndDrainsTheQueues) {
+  for (const auto& [load, warmup] : {std::pair{2, 60s}, {5, 300s}, {8, 480s}}) {
+    sim::Scenario fleet = remove_background_hosts(load_scale_scenario("overload-40000-50us", 400));
+    for (sim::Server& server : fleet.servers) {
+      server.service_time = server.service_time * load / 2;
+    }
+    fleet.warmup = warmup;
+    fleet.duration = warmup + 1min;
+    const Score score = score_simulation(fleet);
+    EXPECT_GT(score.fleet.availability, 0.95) << load;
+    EXPECT_EQ(score.fleet.coverage, 1) << load;
+    EXPECT_GT(get_answered_share(score), 0.95) << load;
+  }
+}
+
 TEST(LoadSheddingTest, NetworkFaultsAndLiarsDoNotStarveAHost) {
   for (const auto& [events, min_rate] : std::vector<std::pair<std::string_view, double>>{
            {"{at = '1m', kind = 'route_change', forward = '200ms'}", 0.95},

@@ -81,7 +81,7 @@ TEST(SimulationTest, FasterPollsDoNotLengthenLockstepBursts) {
   // Congestion raises the poll rate before the first burst.
   sim::Scenario fleet = sim::scale_scenario(
       make_test_scenario(
-          "{at = '0s', kind = 'congestion', utilization = 0.9, queue_mean = '500us'},"
+          "{at = '20s', kind = 'congestion', utilization = 0.9, queue_mean = '500us'},"
           "{at = '80s', duration = '20s', kind = 'poll_lockstep', window = '5ms'}",
           "duration = '2m'\nwarmup = '1m'"),
       1000);
@@ -121,8 +121,6 @@ TEST(SimulationTest, FasterPollsDoNotOverloadFastServersWithManyClients) {
           "duration = '20m'\nwarmup = '1m'"),
       0.94);
   fleet.route_floors = kCarriedRouteFloors;
-  constexpr std::string_view kEntry = "journal/bug-probing-overloads-busy-servers.md";
-  double max_bound_loss = 0;
   for (const std::int64_t host_count : {4'000, 16'000, 40'000}) {
     fleet.sites[0].background_host_count = host_count;
     for (sim::Server& server : fleet.servers) {
@@ -132,15 +130,13 @@ TEST(SimulationTest, FasterPollsDoNotOverloadFastServersWithManyClients) {
     fixed_fleet.min_poll_interval = fleet.poll_interval;
     const Score score = score_simulation(fleet);
     const Score fixed_score = score_simulation(fixed_fleet);
-    // The hosts find the capacity by exceeding it, and then stay below a load of 0.9.
-    EXPECT_LT(score.requests_per_path_second.value() * 2 / 3, 0.9) << host_count;
-    EXPECT_OPEN_BUG(score.server_queue_swell.value(), testing::Lt(2), testing::Lt(1000), kEntry);
+    EXPECT_LT(score.requests_per_path_second.value(), 1.005) << host_count;
+    EXPECT_LT(score.server_queue_swell.value(), 2) << host_count;
     EXPECT_GT(score.fleet.within_target, fixed_score.fleet.within_target.value() - 0.002)
         << host_count;
-    max_bound_loss = std::max(max_bound_loss, fixed_score.fleet.bound_within_target.value() -
-                                                  score.fleet.bound_within_target.value());
+    EXPECT_GT(score.fleet.bound_within_target, fixed_score.fleet.bound_within_target.value() - 0.02)
+        << host_count;
   }
-  EXPECT_OPEN_BUG(max_bound_loss, testing::Lt(0.02), testing::Lt(0.1), kEntry);
 }
 
 TEST(SimulationTest, FasterPollsOfAHundredThousandHostsOnTheFastestServers) {
@@ -158,6 +154,10 @@ TEST(SimulationTest, FasterPollsOfAHundredThousandHostsOnTheFastestServers) {
   for (const QueueSummary& queue : score.server_queues) {
     EXPECT_LT(queue.max_wait_us, 20'000);
   }
+  fleet.min_poll_interval = fleet.poll_interval;
+  const double fixed_swell = score_simulation(fleet).server_queue_swell.value();
+  EXPECT_OPEN_BUG(score.server_queue_swell.value() / fixed_swell, testing::Lt(10),
+                  testing::Lt(30'000), "journal/bug-fast-server-overload.md");
 }
 
 TEST(SimulationTest, FasterPollsLoadServersAsWithoutPredictionAndWithBackgroundHosts) {

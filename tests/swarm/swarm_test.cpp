@@ -113,11 +113,6 @@ TEST_P(SwarmSettingTest, ShortSwarmBreaksNoPromise) {
                                         .output_directory = directory.get_path()})
                                  .value();
   for (const SwarmFailure& failure : report.failures) {
-    // This scenario shows journal/bug-liars-put-margin-on-honest-path.md.
-    if (failure.scenario_index == 27 && failure.evidence.starts_with("liars: ") &&
-        failure.evidence.find("wider than with the liars silent") != std::string::npos) {
-      continue;
-    }
     ADD_FAILURE() << "curlew-bench swarm --count 1 --first " << failure.scenario_index << ": "
                   << failure.evidence;
   }

@@ -16,9 +16,7 @@ def test_uses_seven_ports_and_one_more_in_32_polls(tmp_path: Path) -> None:
 
     with ScriptedServer() as server:
         server.draw_extra_delay_ns = record_port
-        # Without paired requests, each poll is one request.
-        settings = 'poll_interval = "100ms"\nmin_poll_interval = "100ms"'
-        with Host(tmp_path, [server.address], settings).start_daemon():
+        with Host(tmp_path, [server.address], 'poll_interval = "100ms"').start_daemon():
             wait_until(lambda: len(ports) >= 60, "60 requests")
     assert len(set(ports[:30])) == 7, ports
     assert len(set(ports[:60])) == 8, ports

@@ -47,7 +47,7 @@ FlowId PathPoller::start_request(std::uint64_t request_index, RequestKind kind, 
     lossy_end_index_ = request_index + kLossMemoryRequestCount;
     // An outage counts once.
     if (!was_last_request_lost_) {
-      rate_controller_.record_loss(allowance_);
+      rate_controller_.record_loss();
     }
   }
   was_last_request_lost_ = std::exchange(is_reply_outstanding_, true);
@@ -62,6 +62,7 @@ FlowId PathPoller::start_request(std::uint64_t request_index, RequestKind kind, 
     pair_policy_.record_poll(follow_up_count > 0);
   }
   last_request_index_ = request_index;
+  limiter_.record_request(now);
   requests_[request_index % requests_.size()] = {.index = request_index,
                                                  .send_time = now,
                                                  .flow_id = flow_id,
@@ -83,7 +84,8 @@ bool PathPoller::record_reply(std::uint64_t request_index, std::optional<Counter
   limiter_.record_reply({.send_time = departure_time,
                          .receive_time = receive_time,
                          .residence_time = residence_time_,
-                         .follows_loss = request_index > last_answered_index_ + 1},
+                         .follows_loss = request_index > last_answered_index_ + 1,
+                         .is_load_suspected = load_estimator_.is_load_suspected()},
                         rate_controller_.get_request_count(), poll_interval);
   last_answered_index_ = std::max(last_answered_index_, request_index);
   if (request_index != last_request_index_) {
@@ -106,6 +108,12 @@ void PathPoller::add_exchange(std::uint64_t request_index, const Exchange& excha
       request->kind == RequestKind::kFollowUp && first != nullptr &&
       first->kind != RequestKind::kFollowUp && first->round_trip_us) {
     pair_policy_.add_pair(*first->round_trip_us, *request->round_trip_us);
+  }
+  if (request->kind != RequestKind::kFollowUp) {
+    load_estimator_.record_bound(std::ranges::max(sample.bound_distances_us));
+    load_estimator_.add_exchange(exchange, estimate ? estimate->rate : Rate{},
+                                 rate_controller_.get_request_count() > 1);
+    rate_controller_.set_server_capacity(load_estimator_.get_max_poll_count());
   }
   residence_time_ = exchange.server_transmit - exchange.server_receive;
   auto queue_delays_us = flow_selector_.add_sample(request->flow_id, sample);

@@ -10,6 +10,7 @@
 #include "host/polling/poll_plan.h"
 #include "host/polling/poll_rate_controller.h"
 #include "host/polling/request_limiter.h"
+#include "host/polling/server_load.h"
 #include "ntp/client_association.h"
 
 namespace curlew {
@@ -76,6 +77,7 @@ class PathPoller {
 
   PollRateController rate_controller_;
   FlowSelector flow_selector_;
+  ServerLoadEstimator load_estimator_;
   RequestLimiter limiter_;
   PairPolicy pair_policy_;
   std::array<Request, ClientAssociation::kRequestWindowSize> requests_;

@@ -26,20 +26,25 @@ constexpr double kDecidingMarginShare = 0.2;
 /// Behind a deeper queue, the recent samples do not show how fast a rare one can be.
 constexpr double kDeepQueueDelayUs = 250;
 
-/// More than the buffer of a switch. A path this slow cannot narrow the bound.
+/// More than the buffer of a switch. The queue of an overloaded server reaches it within a second.
 constexpr Duration kMaxResponseTime = 20ms;
+/// Hosts that backed off at once would hold a server at the edge of saturation, unseen by the other
+/// hosts. So all wait until each has seen the queue, and then let it drain. In poll intervals.
+constexpr int kOverloadReactionDelay = 3;
+constexpr int kOverloadDrainDelay = 3;
 /// Tolerable losses for each sample. A server with a short buffer shows its overload as a few
 /// losses behind a standing queue, and a rate limiter as many losses without one.
 constexpr double kQueuedLossAllowance = 1.0 / 32;
 constexpr double kUnqueuedLossAllowance = 0.5;
 constexpr double kOverloadLossCount = 6;
-/// Only losses show a rate limit. After them, the ceiling stays at half for a long time. Each
-/// repetition multiplies that time, and time without one shortens it. In poll intervals.
+/// Only an overload shows a server's capacity. After one, the limit stays at half for a long time
+/// and then crosses the loads near saturation quickly, but no faster than the next one shows.
+/// Each overload multiplies that time, and time without one shortens it. In poll intervals.
 constexpr int kIncreaseDelay = 2;
 constexpr int kMinRecoveryDelay = 256;
 constexpr int kMaxRecoveryDelay = 4096;
 constexpr int kRecoveryDelayFactor = 4;
-/// A high ceiling rises by this fraction too.
+/// A high limit rises by this fraction too.
 constexpr int kIncreaseDivisor = 8;
 
 /// Requests that wait longer form bursts, which each further request lengthens.
@@ -55,11 +60,17 @@ constexpr double kMinHalvingGainUs = 30;
 
 void PollRateController::start_interval(int requests_per_poll) {
   requests_per_poll_ = requests_per_poll;
+  if (overload_countdown_ > 0 && --overload_countdown_ == kOverloadDrainDelay) {
+    halve_limit();
+  }
+  // The delay also runs without demand, so that a fleet's limits rise together.
   remaining_increase_delay_ = std::max(remaining_increase_delay_ - 1, 0);
-  if (remaining_increase_delay_ == 0 && get_demand() > request_ceiling_) {
-    request_ceiling_ += 1 + request_ceiling_ / kIncreaseDivisor;
+  if (remaining_increase_delay_ == 0 && overload_countdown_ == 0 && !is_last_request_held_ &&
+      get_demand() > request_limit_) {
+    request_limit_ += 1 + request_limit_ / kIncreaseDivisor;
     remaining_increase_delay_ = kIncreaseDelay;
   }
+  request_limit_ = std::min(request_limit_, server_capacity_);
   if (remaining_increase_delay_ == 0 && recovery_delay_ > 0) {
     --recovery_delay_;
   }
@@ -117,28 +128,37 @@ void PollRateController::record_hold_time(Duration hold_time, const PollSample& 
 
 void PollRateController::record_response_time(Duration hold_time, Duration response_time) {
   is_last_request_held_ = hold_time > kMaxHoldTime;
-  is_last_reply_late_ = response_time > kMaxResponseTime;
+  const bool is_late = response_time > kMaxResponseTime;
+  if (std::exchange(is_last_reply_late_, is_late) && is_late && overload_countdown_ == 0) {
+    overload_countdown_ = kOverloadReactionDelay + kOverloadDrainDelay;
+  }
+  has_recovered_ |= !is_late;
 }
 
-void PollRateController::record_loss(int allowance) {
-  const int request_count = std::min(get_request_count(), allowance);
-  if (request_count > 1 && ++excess_loss_count_ >= kOverloadLossCount) {
+void PollRateController::record_loss() {
+  if (get_request_count() > 1 && ++excess_loss_count_ >= kOverloadLossCount) {
     excess_loss_count_ = 0;
-    request_ceiling_ = static_cast<int>(std::bit_floor(request_count / 2U));
-    remaining_increase_delay_ = recovery_delay_ =
-        std::clamp(kRecoveryDelayFactor * recovery_delay_, kMinRecoveryDelay, kMaxRecoveryDelay);
+    halve_limit();
   }
 }
 
 int PollRateController::get_request_count() const {
-  return hold_score_ == 0 && !is_last_request_held_ && !is_last_reply_late_
-             ? std::min(get_demand(), request_ceiling_)
-             : 1;
+  return hold_score_ == 0 && !is_last_request_held_ ? std::min(get_demand(), request_limit_) : 1;
 }
 
 int PollRateController::get_demand() const {
   const auto poll_count = static_cast<int>(select_max(demands_[0], demands_[1]));
   return std::min(poll_count * requests_per_poll_, max_request_count_);
+}
+
+void PollRateController::halve_limit() {
+  // The limit that showed the overload is above the capacity, so its half is rounded down further.
+  request_limit_ = std::max(static_cast<int>(std::bit_floor(request_limit_ / 2U)), 1);
+  if (std::exchange(has_recovered_, false)) {
+    recovery_delay_ =
+        std::clamp(kRecoveryDelayFactor * recovery_delay_, kMinRecoveryDelay, kMaxRecoveryDelay);
+  }
+  remaining_increase_delay_ = recovery_delay_;
 }
 
 }  // namespace curlew

@@ -7,12 +7,12 @@
 
 namespace curlew {
 
-/// Sets the number of requests to one server that the host has use for in each poll interval. See
-/// journal/poll-rate.md. RequestLimiter decides how many of them the server can take.
+/// Sets the number of requests to one server in each poll interval. See journal/poll-rate.md.
 ///
-/// Invariant: the count rises with each queued sample of a direction that decides the bound, and
-/// halves with any other sample. Lost requests, as from a rate limiter, halve its ceiling for a
-/// long time. While requests are held the count is 1, or 1/2 if that shortens their delay.
+/// Invariant: the count is the lower of a demand and a limit. The demand rises with each queued
+/// sample of a direction that decides the bound, and halves with any other sample. The limit rises
+/// only while the demand exceeds it, up to the server's capacity, and halves on late or lost
+/// replies. While requests are held the count is 1, or 1/2 if that shortens their delay.
 class PollRateController {
  public:
   /// `max_request_count` is for each poll interval. A value of 1 fixes the rate.
@@ -20,6 +20,9 @@ class PollRateController {
 
   [[nodiscard]] int get_max_request_count() const { return max_request_count_; }
   void set_max_request_count(int count) { max_request_count_ = count; }
+
+  /// The limit does not rise above `request_count`, which is for each poll interval.
+  void set_server_capacity(int request_count) { server_capacity_ = request_count; }
 
   /// Call once in each poll interval, with the number of requests that one poll should have.
   void start_interval(int requests_per_poll);
@@ -34,8 +37,7 @@ class PollRateController {
   /// The request waited for `hold_time` in the host, and its reply came `response_time` later.
   void record_response_time(Duration hold_time, Duration response_time);
 
-  /// `allowance` is the number of requests that the poll interval could have.
-  void record_loss(int allowance);
+  void record_loss();
 
   [[nodiscard]] int get_request_count() const;
   /// Whether to skip every second poll.
@@ -43,8 +45,11 @@ class PollRateController {
 
  private:
   static constexpr double kUnlimited = std::numeric_limits<double>::infinity();
+  /// Outlasts the start-up burst.
+  static constexpr int kFirstIncreaseDelay = 8;
 
   [[nodiscard]] int get_demand() const;
+  void halve_limit();
 
   int max_request_count_;
   int requests_per_poll_ = 1;
@@ -54,13 +59,18 @@ class PollRateController {
   ByDirection<double> tightest_distances_us_{kUnlimited, kUnlimited};
   CounterTime last_sample_time_;
 
-  int request_ceiling_ = std::numeric_limits<int>::max();
+  int request_limit_ = 1;
+  int server_capacity_ = std::numeric_limits<int>::max();
   /// In poll intervals.
   int recovery_delay_ = 0;
-  int remaining_increase_delay_ = 0;
+  int remaining_increase_delay_ = kFirstIncreaseDelay;
+  /// Poll intervals until late replies count as a further overload.
+  int overload_countdown_ = 0;
   /// Recent losses beyond their allowance.
   double excess_loss_count_ = 0;
   bool is_last_reply_late_ = false;
+  /// Whether a reply has been on time since the limit was halved.
+  bool has_recovered_ = true;
 
   bool is_last_request_held_ = false;
   /// Positive while requests are held.

@@ -14,6 +14,9 @@ using namespace std::chrono_literals;
 /// A limit that the host does not use says nothing about the server's capacity. It decays by this
 /// share in each poll interval.
 constexpr double kIdleDecay = 0.01;
+/// The queue at the moment that a fleet exceeds the capacity is proportional to the increase. Extra
+/// requests are not urgent, so they rise by this share in place of kRateIncrease.
+constexpr double kExtraRateIncrease = 0.03;
 /// Frequent replies show a queue sooner, so each counts for at least this share of a poll interval.
 constexpr double kMinIncreaseShare = 0.25;
 
@@ -25,7 +28,7 @@ constexpr double kMinGrowthThresholdS = 1e-3;
 constexpr double kMaxConfirmationGapS = 0.3;
 /// A later reply ends a burst.
 constexpr double kMaxBurstDelayS = 5e-3;
-/// The first round trip may be that of a long route, up to this value.
+/// A constant round trip may be that of a long route, up to this value.
 constexpr double kMaxRouteDelayS = 0.5;
 
 /// A shorter residence time is no queue: the server may have had to wake up.
@@ -56,14 +59,42 @@ constexpr double kMinHoldDelayS = 10e-3;
 constexpr Duration kBurstTimeout = 600ms;
 /// The share of a gap that the jitter of the schedule leaves.
 constexpr double kMinGapShare = 0.9;
+/// A queue that is longer than the time between requests grows for several requests before a reply
+/// shows it. With requests this many round trips apart, it drains at any load.
+constexpr double kMinGapRoundTripCount = 2;
 
 }  // namespace
 
+void RequestLimiter::record_request(CounterTime now) {
+  last_request_time_ = now;
+  update_resume_time();
+}
+
 void RequestLimiter::record_burst_request(CounterTime now, Duration poll_interval) {
-  limit_.resume_time = now + std::min(kBurstTimeout, poll_interval / 5 * 3);
+  pause_end_time_ = now + std::min(kBurstTimeout, poll_interval / 5 * 3);
+  update_resume_time();
 }
 
 void RequestLimiter::record_reply(const ReplyTiming& reply, double demand, Duration poll_interval) {
+  update_rate(reply, demand, poll_interval);
+  update_resume_time();
+}
+
+Duration RequestLimiter::get_min_request_gap() const {
+  if (last_delay_s_ <= kMaxRouteDelayS) [[likely]] {
+    return {};
+  }
+  return round_to_duration(1e9 * std::min(kMinGapRoundTripCount * last_delay_s_,
+                                          kMinGapShare * to_seconds(kMaxRequestInterval)));
+}
+
+void RequestLimiter::update_resume_time() {
+  const Duration gap = get_min_request_gap();
+  limit_.resume_time = gap > Duration::zero() ? std::max(pause_end_time_, last_request_time_ + gap)
+                                              : pause_end_time_;
+}
+
+void RequestLimiter::update_rate(const ReplyTiming& reply, double demand, Duration poll_interval) {
   const double delay_s = to_seconds(reply.receive_time - reply.send_time);
   const Duration gap = reply.send_time - std::exchange(last_send_time_, reply.send_time);
   const double gap_s = reply_count_ == 0 ? 0 : std::abs(to_seconds(gap));
@@ -73,10 +104,12 @@ void RequestLimiter::record_reply(const ReplyTiming& reply, double demand, Durat
   if (gap < Duration::zero() && -gap > kMaxRequestInterval) [[unlikely]] {
     // The counter has jumped backward.
     halving_time_.reset();
-    hold_end_time_ = limit_.resume_time = CounterTime::min();
+    last_halving_time_ = hold_end_time_ = pause_end_time_ = CounterTime::min();
   }
-  if (const double growth = measure_delay_growth(delay_s, gap_s, is_queue_reported);
-      growth > 1 || (is_queue_reported && lossy_reply_count_ > 0)) [[unlikely]] {
+  const double growth = measure_delay_growth(delay_s, gap_s, is_queue_reported);
+  // A request from before the last halving shows the load that caused it.
+  if ((growth > 1 || (is_queue_reported && lossy_reply_count_ > 0)) &&
+      reply.send_time >= last_halving_time_) [[unlikely]] {
     halving_time_ = halving_time_.value_or(reply.send_time + get_reaction_delay(poll_interval));
     is_hold_due_ |= growth > kMinHoldGrowth && delay_s > kMinHoldDelayS;
   }
@@ -89,15 +122,19 @@ void RequestLimiter::record_reply(const ReplyTiming& reply, double demand, Durat
     return;
   }
   if (delay_s < kMaxBurstDelayS) {
-    limit_.resume_time = CounterTime::min();
+    pause_end_time_ = CounterTime::min();
   }
   const double interval_share = select_min(gap_s / to_seconds(poll_interval), 1.0);
-  const double increase = reply.receive_time < hold_end_time_
-                              ? 0
-                              : kRateIncrease * select_max(interval_share, kMinIncreaseShare);
-  double& rate = limit_.rate;
-  rate = select_min(select_max(kHeadroom * demand, rate * (1 - kIdleDecay * interval_share)),
-                    rate * (1 + increase));
+  const double old_rate = limit_.rate;
+  limit_.rate = select_max(kHeadroom * demand, old_rate * (1 - kIdleDecay * interval_share));
+  if (reply.receive_time < hold_end_time_) [[unlikely]] {
+    limit_.rate = std::min(limit_.rate, old_rate);
+  } else if (overloaded_reply_count_ > 0 || reply.is_load_suspected) {
+    overloaded_reply_count_ = std::max(overloaded_reply_count_ - 1, 0);
+    const double increase = old_rate < kHeadroom ? kRateIncrease : kExtraRateIncrease;
+    limit_.rate = select_min(
+        limit_.rate, old_rate * (1 + increase * select_max(interval_share, kMinIncreaseShare)));
+  }
 }
 
 Duration RequestLimiter::get_reaction_delay(Duration poll_interval) const {
@@ -107,10 +144,12 @@ Duration RequestLimiter::get_reaction_delay(Duration poll_interval) const {
 
 void RequestLimiter::halve_rate(const ReplyTiming& reply, Duration poll_interval) {
   halving_time_.reset();
+  last_halving_time_ = reply.receive_time;
+  overloaded_reply_count_ = kOverloadMemoryReplyCount;
   double& rate = limit_.rate;
   // No request comes earlier than at the old rate, so the next one cannot lengthen the queue.
-  limit_.resume_time = std::max(
-      limit_.resume_time,
+  pause_end_time_ = std::max(
+      pause_end_time_,
       reply.send_time + round_to_duration(kMinGapShare * to_nanoseconds(poll_interval) / rate));
   const double min_rate =
       rate > kHeadroom ? 1 : to_seconds(poll_interval) / to_seconds(kMaxRequestInterval);
@@ -132,6 +171,10 @@ double RequestLimiter::measure_delay_growth(double delay_s, double gap_s, bool i
                               ? select_min(delay_s, previous_delay_s) - earlier_max_s
                               : delay_s - select_max(previous_delay_s, earlier_max_s);
   oldest_delay_s = static_cast<float>(previous_delay_s);
+  if (previous_delay_s > kMaxRouteDelayS) [[unlikely]] {
+    // That was no jitter, and would hide the next queue.
+    recent_delays_s_.fill(0);
+  }
   // A queue that the server reports is not the network's jitter, and its buffer may be short.
   const double jitter_s = is_queue_reported ? 0 : kGrowthThresholdS * gap_s * std::sqrt(gap_s);
   return growth_s / select_max(jitter_s, kMinGrowthThresholdS);

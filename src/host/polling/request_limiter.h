@@ -17,22 +17,34 @@ struct ReplyTiming {
   Duration residence_time{};
   /// Whether the request before it got no reply.
   bool follows_loss = false;
+  /// The result of ServerLoadEstimator::is_load_suspected().
+  bool is_load_suspected = false;
 };
 
 /// Keeps the clients of one server below its capacity. See journal/load-shedding.md.
 ///
 /// Invariant: the rate halves after a reply that shows more requests than the server can answer,
-/// and any other reply raises it by at most kRateIncrease. The evidence is a round trip clearly
-/// above each of the last nine, as an unlimited queue gives, or a queue that the server reports
-/// after a lost request, as a full buffer gives. So a constant delay of any size, loss by itself
-/// and the replies of other servers never halve the rate.
+/// and rises by at most kRateIncrease for each reply while there is evidence of load. Without
+/// evidence it stays above the demand.
+///
+/// An overload shows as a round trip clearly above each of the last nine, as an unlimited queue
+/// gives, or as a queue that the server reports after a lost request, as a full buffer gives. So a
+/// constant delay of any size, loss by itself and the replies of other servers never halve the
+/// rate. The evidence of load is a recent halving, or ReplyTiming::is_load_suspected.
 class RequestLimiter {
  public:
   static constexpr double kRateIncrease = 0.05;
   /// The rate rises to this multiple of the demand, and returns to it.
   static constexpr double kHeadroom = 1.25;
+  /// A halving is evidence of load for this many replies after its hold.
+  static constexpr int kOverloadMemoryReplyCount = 256;
 
   [[nodiscard]] const RequestLimit& get_limit() const { return limit_; }
+  /// Returns twice the latest round trip if that is too long for a route, and otherwise zero.
+  [[nodiscard]] Duration get_min_request_gap() const;
+
+  /// Call for each request. The next one follows no sooner than get_min_request_gap().
+  void record_request(CounterTime now);
 
   /// Call for a request of a burst. The next one waits for its reply, or for a timeout.
   void record_burst_request(CounterTime now, Duration poll_interval);
@@ -45,18 +57,27 @@ class RequestLimiter {
   /// `gap_s` is the time since the previous answered request.
   [[nodiscard]] double measure_delay_growth(double delay_s, double gap_s, bool is_queue_reported);
   [[nodiscard]] Duration get_reaction_delay(Duration poll_interval) const;
+  void update_rate(const ReplyTiming& reply, double demand, Duration poll_interval);
+  void update_resume_time();
   void halve_rate(const ReplyTiming& reply, Duration poll_interval);
   /// Updates the service time.
   [[nodiscard]] bool detect_reported_queue(Duration residence_time);
 
   RequestLimit limit_;
+  /// Of the last request, and of the last answered one.
+  CounterTime last_request_time_;
   CounterTime last_send_time_;
+  /// The end of the pause after a request of a burst, or after a halving.
+  CounterTime pause_end_time_ = CounterTime::min();
   /// Round trips, including the residence time. The recent ones precede the last.
   double last_delay_s_ = 0;
   std::array<float, 8> recent_delays_s_{};
   std::size_t reply_count_ = 0;
   /// The number of further replies for which the last loss counts.
   int lossy_reply_count_ = 0;
+  /// The number of further replies for which the last halving counts.
+  int overloaded_reply_count_ = 0;
+  CounterTime last_halving_time_ = CounterTime::min();
   /// When the pending halving is due.
   std::optional<CounterTime> halving_time_;
   /// Whether a hold follows it, during which the rate does not rise.
