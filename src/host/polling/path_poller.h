@@ -31,7 +31,10 @@ class PathPoller {
 
   /// Call before start_request(). `allowance` is the number of requests that the current poll
   /// interval may have.
-  void prepare_request(int allowance) { allowance_ = allowance; }
+  void prepare_request(int allowance) {
+    allowance_ = allowance;
+    rate_controller_.set_allowance(allowance);
+  }
   /// Call for a request of a short round.
   void record_burst_request(CounterTime now, Duration poll_interval) {
     limiter_.record_burst_request(now, poll_interval);

@@ -131,13 +131,15 @@ void PollRateController::record_response_time(Duration hold_time, Duration respo
   const bool is_late = response_time > kMaxResponseTime;
   if (std::exchange(is_last_reply_late_, is_late) && is_late && overload_countdown_ == 0) {
     overload_countdown_ = kOverloadReactionDelay + kOverloadDrainDelay;
+    request_limit_ = std::clamp(allowance_, 1, request_limit_);
   }
   has_recovered_ |= !is_late;
 }
 
 void PollRateController::record_loss() {
-  if (get_request_count() > 1 && ++excess_loss_count_ >= kOverloadLossCount) {
+  if (std::min(get_request_count(), allowance_) > 1 && ++excess_loss_count_ >= kOverloadLossCount) {
     excess_loss_count_ = 0;
+    request_limit_ = std::min(request_limit_, allowance_);
     halve_limit();
   }
 }

@@ -7,7 +7,8 @@
 
 namespace curlew {
 
-/// Sets the number of requests to one server in each poll interval. See journal/poll-rate.md.
+/// Sets the number of requests that the host asks to send to one server in each poll interval. See
+/// journal/poll-rate.md. RequestLimiter may permit fewer.
 ///
 /// Invariant: the count is the lower of a demand and a limit. The demand rises with each queued
 /// sample of a direction that decides the bound, and halves with any other sample. The limit rises
@@ -23,6 +24,9 @@ class PollRateController {
 
   /// The limit does not rise above `request_count`, which is for each poll interval.
   void set_server_capacity(int request_count) { server_capacity_ = request_count; }
+
+  /// `request_count` is the number of requests that RequestLimiter permits in this poll interval.
+  void set_allowance(int request_count) { allowance_ = request_count; }
 
   /// Call once in each poll interval, with the number of requests that one poll should have.
   void start_interval(int requests_per_poll);
@@ -61,6 +65,7 @@ class PollRateController {
 
   int request_limit_ = 1;
   int server_capacity_ = std::numeric_limits<int>::max();
+  int allowance_ = std::numeric_limits<int>::max();
   /// In poll intervals.
   int recovery_delay_ = 0;
   int remaining_increase_delay_ = kFirstIncreaseDelay;
