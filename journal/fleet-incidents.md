@@ -89,7 +89,7 @@ The audit's grouping took 8.8 s in its worst case: 4,000 hosts with a dead serve
 
 ## A second review
 
-About 35 new live scenarios of 4 to 24 hosts ran for 150 s each, with relays, PTP sources, hubs, partitions, flapping routes, slow polls and colluding servers.
+Over 30 new live scenarios of 4 to 52 hosts ran for 150 s each, with relays, PTP sources, hubs, partitions, flapping routes, slow polls and colluding servers.
 These were wrong:
 
 | Symptom | Cause | Change |

@@ -330,6 +330,7 @@ std::vector<EpisodeGroup> group_episodes(std::span<const AuditedHost> hosts,
         continue;
       }
       std::vector<const HostEpisode*> evidence;
+      evidence.reserve(incident.path_fault_indexes.size() + incident.host_fault_indexes.size());
       for (const std::size_t index : incident.path_fault_indexes) {
         evidence.push_back(observer.path_episodes[index]);
       }

@@ -34,7 +34,7 @@ TEST(AuditIncidentsTest, FindsEachOccurrenceOfOverlappingFaultsOnce) {
     SCOPED_TRACE(seed);
     std::mt19937 random(seed);
     const auto draw_seconds = [&random](unsigned limit) {
-      return Duration{1ms} * (random() % (1000 * limit));
+      return Duration{1ms} * (random() % (1000UL * limit));
     };
     const auto blur_period = [&](UnixTime begin, Duration duration) {
       return Period{begin + draw_seconds(10), begin + duration + draw_seconds(10)};

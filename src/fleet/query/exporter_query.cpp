@@ -35,6 +35,14 @@ Result<std::vector<FleetSample>> read_exporter_response(const Result<HttpRespons
   return parse_exporter_text(response->body, host);
 }
 
+void advance_sample_ages(std::vector<FleetSample>& samples, Duration elapsed) {
+  for (FleetSample& sample : samples) {
+    if (sample.metric == FleetMetric::kFaultAge || sample.metric == FleetMetric::kBootAge) {
+      sample.value += to_seconds(elapsed);
+    }
+  }
+}
+
 }  // namespace
 
 Result<FleetObservation> query_exporters(std::span<const std::string> targets,
@@ -81,13 +89,8 @@ Result<FleetObservation> query_exporters(std::span<const std::string> targets,
   for (std::size_t index = 0; index < hosts.size(); ++index) {
     const ObservedHost& host = hosts[index];
     if (auto host_samples = read_exporter_response(responses[index], host)) {
-      const double delay_s = to_seconds(time - batch_times[index / kScrapeBatchSize]);
-      for (FleetSample& sample : *host_samples) {
-        const bool is_age =
-            sample.metric == FleetMetric::kFaultAge || sample.metric == FleetMetric::kBootAge;
-        sample.value += is_age ? delay_s : 0;
-        samples.push_back(std::move(sample));
-      }
+      advance_sample_ages(*host_samples, time - batch_times[index / kScrapeBatchSize]);
+      std::ranges::move(*host_samples, std::back_inserter(samples));
     } else {
       samples.push_back({FleetMetric::kUnreachable, {host.name, host.site}});
       errors.push_back(fmt::format("{}: {}", host.name, host_samples.error().message));
