@@ -100,7 +100,7 @@ These were wrong:
 | A site whose series had stopped or vanished gave "No incident", as did dead hosts under `--label site=NAME`. | Only `up == 0` showed an unreachable host. | A host is unreachable if its metrics are over 2 minutes old, or have vanished in the last hour. |
 | With 128 exporters that did not answer, every later one was down too. | All requests had one deadline. | Each batch has its own. |
 
-The audit also drops an unknown direction of under a minute next to a known one, which made the storm's two false incidents. Three shorter storms did not
+The audit also drops an unknown direction of under a minute next to a known one, which made the storm's two false incidents. Six shorter storms did not
 reproduce those, so only a unit test shows this.
 
 Two limits remain, because the hosts have no evidence against them. A forward detour of 3 ms with a simultaneous step of the server by -3 ms is exactly a reverse detour.
