@@ -15,8 +15,18 @@ namespace {
 
 /// For each thread. It covers the round trips within a data center.
 constexpr std::size_t kMaxActiveRequestCount = 64;
-/// With many sources, each gets fewer connections, which take 60 KiB and a handshake each.
-constexpr std::size_t kMaxConnectionCount = 4096;
+/// Of libcurl's and OpenSSL's buffers and state.
+constexpr std::size_t kConnectionMemorySize = std::size_t{72} << 10;
+
+/// With many sources, each gets fewer connections, which take memory and a handshake each.
+std::size_t get_source_connection_limit(std::size_t source_count) {
+  constexpr std::size_t kMaxConnectionCount = 4096;
+  return std::clamp<std::size_t>(kMaxConnectionCount / (source_count + 1), 1, 16);
+}
+
+bool is_url_location(const std::string& location) {
+  return location.find("://") != std::string::npos;
+}
 
 /// The results of one call. Reads that outlast its deadline keep it alive.
 template <typename Value>
@@ -119,11 +129,10 @@ class ConcurrentSourceSet final : public SourceSet {
 
   Result<> add_sources(const std::vector<std::string>& locations, const SourceSetOptions& options) {
     const std::size_t thread_count = std::max<std::size_t>(options.thread_count, 1);
-    const auto max_read_count =
-        std::clamp<std::size_t>(kMaxConnectionCount / (locations.size() + 1), 1, 16);
+    const std::size_t max_read_count = get_source_connection_limit(locations.size());
     std::size_t url_count = 0;
     for (const std::string& location : locations) {
-      if (location.find("://") == std::string::npos) {
+      if (!is_url_location(location)) {
         sources_.emplace_back(limit_reads(pool_.make_reader(location), max_read_count),
                               free_cache_size_);
         source_clients_.push_back(nullptr);
@@ -247,6 +256,11 @@ class ConcurrentSourceSet final : public SourceSet {
 };
 
 }  // namespace
+
+std::size_t SourceSet::estimate_connection_memory(const std::vector<std::string>& locations) {
+  return static_cast<std::size_t>(std::ranges::count_if(locations, is_url_location)) *
+         get_source_connection_limit(locations.size()) * kConnectionMemorySize;
+}
 
 Result<std::unique_ptr<SourceSet>> SourceSet::create(const std::vector<std::string>& locations,
                                                      const SourceSetOptions& options) {

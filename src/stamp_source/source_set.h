@@ -48,6 +48,10 @@ class SourceSet {
   [[nodiscard]] static Result<std::unique_ptr<SourceSet>> create(
       const std::vector<std::string>& locations, const SourceSetOptions& options);
 
+  /// Returns the most memory that the connections to `locations` take, in bytes.
+  [[nodiscard]] static std::size_t estimate_connection_memory(
+      const std::vector<std::string>& locations);
+
   virtual ~SourceSet() = default;
 
   /// Returns what each source has for `interval` now, without waiting for its watermark. A cached

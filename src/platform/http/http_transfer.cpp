@@ -76,7 +76,11 @@ HttpTransfer::HttpTransfer(const LoadedCredentials& credentials)
       ::curl_easy_setopt(handle, option, text.c_str());
     }
   };
-  if (!credentials.paths.ca_path.empty()) {
+  // With a directory of authorities, libcurl also parses and keeps the system's bundle for each
+  // connection, which takes 30 ms and 800 KB.
+  const char* system_bundle_path = nullptr;
+  ::curl_easy_getinfo(handle, CURLINFO_CAINFO, &system_bundle_path);
+  if (!credentials.paths.ca_path.empty() || system_bundle_path != nullptr) {
     ::curl_easy_setopt(handle, CURLOPT_CAPATH, static_cast<const char*>(nullptr));
   }
   set_text(CURLOPT_CAINFO, credentials.paths.ca_path);
