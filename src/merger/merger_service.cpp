@@ -55,11 +55,17 @@ class ThreadedMerger final : public MergerService {
     for (const StreamSource& source : options_.sources) {
       locations.push_back(source.location);
     }
+    const std::size_t connection_size = SourceSet::estimate_connection_memory(locations);
+    if (connection_size > options_.max_memory_size / 2) {
+      return make_input_error("--max-memory-mib must be at least {} for {} sources, got {}",
+                              (2 * connection_size >> 20) + 1, locations.size(),
+                              options_.max_memory_size >> 20);
+    }
+    buffer_memory_size_ = options_.max_memory_size - connection_size;
     CURLEW_ASSIGN_OR_RETURN(
-        source_set_,
-        SourceSet::create(locations, {.credentials = options_.credentials,
-                                      .thread_count = options_.thread_count,
-                                      .max_cache_size = options_.max_memory_size / 8}));
+        source_set_, SourceSet::create(locations, {.credentials = options_.credentials,
+                                                   .thread_count = options_.thread_count,
+                                                   .max_cache_size = buffer_memory_size_ / 8}));
     CURLEW_ASSIGN_OR_RETURN(peers_, MergerSet::create(options_.merger_locations,
                                                       options_.credentials, options_.merger_index));
     CURLEW_RETURN_IF_ERROR(settle_settings(peers_->fetch_statuses(std::nullopt)));
@@ -156,7 +162,7 @@ class ThreadedMerger final : public MergerService {
                 .pending_fetch_size = &pending_fetch_size_,
                 .seal_timeout = options_.seal_timeout,
                 .source_timeout = options_.source_timeout,
-                .max_job_memory_size = options_.max_memory_size / 4 * 3 / job_count_,
+                .max_job_memory_size = buffer_memory_size_ / 4 * 3 / job_count_,
                 .merge_queue = &merge_queue_,
                 .observe_listings = std::bind_front(&ThreadedMerger::observe_listings, this)};
   }
@@ -352,6 +358,7 @@ class ThreadedMerger final : public MergerService {
   }
 
   const MergerOptions options_;
+  std::size_t buffer_memory_size_ = 0;  ///< What the connections leave of the limit.
   const std::size_t job_count_ = options_.thread_count + kExtraJobCount;
   const SliceStore store_;
   std::unique_ptr<SourceSet> source_set_;

@@ -137,7 +137,8 @@ void add_stream_command(Command& program) {
   command.add_option("--threads", options.thread_count, "For merging, and as many for retrieval")
       .set_range(1, 256);
   command
-      .add_option("--max-memory-mib", arguments.max_memory_mib, "For blocks, events and listings")
+      .add_option("--max-memory-mib", arguments.max_memory_mib,
+                  "For blocks, events, listings and connections")
       .set_range(16, 1 << 20);
   command.add_option("--metrics-listen", arguments.metrics_address, "Serve /metrics over HTTP")
       .set_value_name("ADDRESS[:PORT]");
