@@ -70,3 +70,35 @@ Failures:
 The other live rows are single runs of 10 s. Live load costs 210 to 300 ns an event, because a source's block has only 50 to 100 events, and
 the 7,600 requests of a slice take about 0.7 core-seconds whatever its size. In the backlog, retrieval is about 6 ns an event by the table above, and the
 merge most of the rest.
+
+The run without a result did not recur in five runs of 400 million events on a loaded machine, which took 26 to 42 s each. The other two runs
+needed at least 26 s of their 50 for the merge alone, so it may only have been slow. Its cause is not established.
+
+## Handshakes
+
+A connection takes 5 to 5.9 ms of the merger. The shares are from a profile of 1,000 connections.
+
+| Part | Share | Decision |
+| --- | --- | --- |
+| Three multiplications on P-384, which OpenSSL 3.0 does with generic code | 60% | The group is the system's policy, so it stays. |
+| Reading the client's key and certificate | 13% | Not cached. That needs OpenSSL's context behind libcurl, and a renewed certificate would need a restart. |
+| Verifying the server | 10% | |
+| Without `--ca-file`: parsing the system's 144 authorities | 33 ms and 0.8 MB more | libcurl shares a parsed bundle within a multi handle only if no directory of authorities is set, so the directory is now unset. 200 connections fell from 7.5 to 2.6 s and from 194 to 71 MB; the rest is once for each handle. |
+
+## Losses that the publisher cannot see
+
+A restarted publisher took its downtime as idle, which is wrong if files came and went, or if the disk went back in time.
+
+| Option | Result |
+| --- | --- |
+| A gap for every downtime | Each upgrade or reboot would stop the readers. |
+| **A writer registers with an empty file** | It outlasts `rm *.stamps`. The publisher deletes it once the writer's end, or its gap, is durable. |
+| An identity file in the index, against restores | A restore in place leaves such a file unchanged. |
+| **The listing's modification time follows from its birth time** | No copy preserves that, and it needs no further write or new format. A [snapshot](bug-stream-source-snapshot.md) does preserve it. |
+
+A review found these too, and each has a test in `publisher_test.cpp`:
+
+- A new writer started at the published watermark, so a chain of overlapping short-lived writers held it forever. It starts at the host's watermark of the previous scan.
+- Watermarks only rose, so after one estimate that was an hour ahead, an hour of slices was complete before its events.
+- A file that was briefly unreadable counted as deleted, which pruned its pages and left a permanent gap.
+- A writer at its limit of open files had no lock, and looked dead.

@@ -207,8 +207,7 @@ bool StampDirectory::remove_registration(std::uint64_t writer_id) {
 }
 
 Result<> StampDirectory::scan_files() {
-  // A second change within the resolution of the file system's times leaves the time the same.
-  constexpr std::chrono::seconds kTimeResolution{2};
+  using namespace std::chrono_literals;
   std::error_code error;
   const auto change_time = std::filesystem::last_write_time(path_, error);
   const auto now = std::chrono::steady_clock::now();
@@ -227,7 +226,10 @@ Result<> StampDirectory::scan_files() {
     }
   }
   problems_.clear();
-  is_scan_final_ = now - change_seen_time_ > kTimeResolution;
+  // A second change within the resolution of the file system's times leaves the time the same. The
+  // finer one is the kernel's tick.
+  const bool has_fine_times = change_time.time_since_epoch() % 10ms != 0ms;
+  is_scan_final_ = now - change_seen_time_ > (has_fine_times ? 40ms : 2000ms);
   for (const std::string& name : names) {
     add_file(name, known_headers);
   }

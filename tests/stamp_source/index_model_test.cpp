@@ -9,6 +9,7 @@ namespace curlew {
 namespace {
 
 constexpr std::int64_t kSliceNs = kSecondNs / 2;
+constexpr int kFirstSeedWithLosses = 8;
 
 class IndexModelTest : public PublishedDirectory, public testing::WithParamInterface<int> {
  protected:
@@ -16,6 +17,7 @@ class IndexModelTest : public PublishedDirectory, public testing::WithParamInter
   struct MergedSlice {
     std::uint64_t late_change_count = 0;
     std::multiset<std::uint64_t> event_ids;
+    bool has_gap = false;
   };
 
   static StreamInterval get_slice(std::size_t index) {
@@ -37,7 +39,21 @@ class IndexModelTest : public PublishedDirectory, public testing::WithParamInter
     writer.write_events(events);
   }
 
+  /// The publisher never sees this writer's file.
+  void lose_writer() {
+    {
+      ManualWriter writer(get_path("lost.stamps"));
+      writer.write_events({{0, now_ns_}});
+      writer.finish_series();
+    }
+    std::filesystem::remove(get_path("lost.stamps"));
+    lost_times_ns_.push_back(now_ns_);
+  }
+
   void run_step() {
+    if (GetParam() >= kFirstSeedWithLosses && draw(200) == 0) {
+      lose_writer();
+    }
     now_ns_ += draw(100) == 0 ? draw(20 * kSecondNs) : draw(100'000'000);
     const auto index = static_cast<std::size_t>(draw(std::ssize(writers_)));
     std::optional<ManualWriter>& writer = writers_[index];
@@ -74,9 +90,10 @@ class IndexModelTest : public PublishedDirectory, public testing::WithParamInter
                    change.interval.overlaps(slice);
           })) {
         const SourceListing listing = list_interval(slice);
-        ASSERT_TRUE(listing.is_complete(slice));
+        ASSERT_TRUE(listing.is_complete(slice) || !lost_times_ns_.empty());
         slices_.resize(std::max(slices_.size(), index + 1));
-        slices_[index] = {listing.version.late_change_count, fetch_events(listing, slice)};
+        slices_[index] = {listing.version.late_change_count, fetch_events(listing, slice),
+                          listing.has_gap};
       }
     }
   }
@@ -85,6 +102,7 @@ class IndexModelTest : public PublishedDirectory, public testing::WithParamInter
   std::int64_t now_ns_ = kStartNs + kSecondNs;
   std::int64_t watermark_ns_ = stamp_format::kNoTimeNs;
   std::vector<std::int64_t> times_ns_;  ///< By event identifier.
+  std::vector<std::int64_t> lost_times_ns_;
   std::array<std::optional<ManualWriter>, 3> writers_;
   std::vector<MergedSlice> slices_;
 };
@@ -106,10 +124,13 @@ TEST_P(IndexModelTest, EveryEventReachesItsSliceOnce) {
   for (std::size_t index = 0; index < slices_.size(); ++index) {
     ASSERT_EQ(slices_[index].event_ids, expected[index]) << "slice " << index;
   }
+  for (const std::int64_t time_ns : lost_times_ns_) {
+    EXPECT_TRUE(slices_.at(static_cast<std::size_t>((time_ns - kStartNs) / kSliceNs)).has_gap);
+  }
   EXPECT_GT(list_interval({}).version.late_change_count, 0);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, IndexModelTest, testing::Range(0, 8));
+INSTANTIATE_TEST_SUITE_P(Seeds, IndexModelTest, testing::Range(0, 12));
 
 }  // namespace
 }  // namespace curlew
