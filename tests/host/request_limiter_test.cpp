@@ -94,6 +94,14 @@ TEST_F(RequestLimiterTest, RateStaysAboveARandomDemandWithoutEvidenceOfLoad) {
   }
 }
 
+TEST_F(RequestLimiterTest, ShortDetourCostsNothingWithoutEvidenceOfLoad) {
+  is_load_suspected = false;
+  demand = 8;
+  add_replies(20, 100us);
+  add_replies(20, 4ms);
+  EXPECT_EQ(get_rate(), 10);
+}
+
 TEST_F(RequestLimiterTest, HalvingIsEvidenceOfLoadForALimitedTime) {
   is_load_suspected = false;
   add_replies(10, 100us);

@@ -63,6 +63,12 @@ constexpr double kMinGapShare = 0.9;
 /// shows it. With requests this many round trips apart, it drains at any load.
 constexpr double kMinGapRoundTripCount = 2;
 
+/// Without evidence of load, a small growth is more likely a change of route than a queue.
+double compute_growth_threshold_s(double gap_s, bool has_load_evidence) {
+  return select_max(kGrowthThresholdS * gap_s * std::sqrt(gap_s),
+                    has_load_evidence ? kMinGrowthThresholdS : kGrowthThresholdS);
+}
+
 }  // namespace
 
 void RequestLimiter::record_request(CounterTime now) {
@@ -106,7 +112,11 @@ void RequestLimiter::update_rate(const ReplyTiming& reply, double demand, Durati
     halving_time_.reset();
     last_halving_time_ = hold_end_time_ = pause_end_time_ = CounterTime::min();
   }
-  const double growth = measure_delay_growth(delay_s, gap_s, is_queue_reported);
+  const bool has_load_evidence = overloaded_reply_count_ > 0 || reply.is_load_suspected;
+  // A queue that the server reports is not the network's jitter, and its buffer may be short.
+  const double growth = measure_delay_growth(delay_s, gap_s) /
+                        (is_queue_reported ? kMinGrowthThresholdS
+                                           : compute_growth_threshold_s(gap_s, has_load_evidence));
   // A request from before the last halving shows the load that caused it.
   if ((growth > 1 || (is_queue_reported && lossy_reply_count_ > 0)) &&
       reply.send_time >= last_halving_time_) [[unlikely]] {
@@ -129,7 +139,7 @@ void RequestLimiter::update_rate(const ReplyTiming& reply, double demand, Durati
   limit_.rate = select_max(kHeadroom * demand, old_rate * (1 - kIdleDecay * interval_share));
   if (reply.receive_time < hold_end_time_) [[unlikely]] {
     limit_.rate = std::min(limit_.rate, old_rate);
-  } else if (overloaded_reply_count_ > 0 || reply.is_load_suspected) {
+  } else if (has_load_evidence) {
     overloaded_reply_count_ = std::max(overloaded_reply_count_ - 1, 0);
     const double increase = old_rate < kHeadroom ? kRateIncrease : kExtraRateIncrease;
     limit_.rate = select_min(
@@ -159,11 +169,11 @@ void RequestLimiter::halve_rate(const ReplyTiming& reply, Duration poll_interval
   }
 }
 
-double RequestLimiter::measure_delay_growth(double delay_s, double gap_s, bool is_queue_reported) {
+double RequestLimiter::measure_delay_growth(double delay_s, double gap_s) {
   const double previous_delay_s = std::exchange(last_delay_s_, delay_s);
   if (reply_count_++ == 0) [[unlikely]] {
     recent_delays_s_.fill(static_cast<float>(delay_s));
-    return delay_s / kMaxRouteDelayS;
+    return delay_s > kMaxRouteDelayS ? delay_s : 0;
   }
   float& oldest_delay_s = recent_delays_s_[reply_count_ % recent_delays_s_.size()];
   const double earlier_max_s = std::ranges::max(recent_delays_s_);
@@ -175,9 +185,7 @@ double RequestLimiter::measure_delay_growth(double delay_s, double gap_s, bool i
     // That was no jitter, and would hide the next queue.
     recent_delays_s_.fill(0);
   }
-  // A queue that the server reports is not the network's jitter, and its buffer may be short.
-  const double jitter_s = is_queue_reported ? 0 : kGrowthThresholdS * gap_s * std::sqrt(gap_s);
-  return growth_s / select_max(jitter_s, kMinGrowthThresholdS);
+  return growth_s;
 }
 
 bool RequestLimiter::detect_reported_queue(Duration residence_time) {

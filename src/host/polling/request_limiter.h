@@ -53,9 +53,9 @@ class RequestLimiter {
   void record_reply(const ReplyTiming& reply, double demand, Duration poll_interval);
 
  private:
-  /// Updates the recent round trips, and returns their growth as a multiple of the threshold.
+  /// Updates the recent round trips, and returns their growth in seconds.
   /// `gap_s` is the time since the previous answered request.
-  [[nodiscard]] double measure_delay_growth(double delay_s, double gap_s, bool is_queue_reported);
+  [[nodiscard]] double measure_delay_growth(double delay_s, double gap_s);
   [[nodiscard]] Duration get_reaction_delay(Duration poll_interval) const;
   void update_rate(const ReplyTiming& reply, double demand, Duration poll_interval);
   void update_resume_time();
