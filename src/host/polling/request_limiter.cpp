@@ -154,7 +154,6 @@ Duration RequestLimiter::get_reaction_delay(Duration poll_interval) const {
 
 void RequestLimiter::halve_rate(const ReplyTiming& reply, Duration poll_interval) {
   halving_time_.reset();
-  last_halving_time_ = reply.receive_time;
   overloaded_reply_count_ = kOverloadMemoryReplyCount;
   double& rate = limit_.rate;
   // No request comes earlier than at the old rate, so the next one cannot lengthen the queue.
@@ -164,6 +163,11 @@ void RequestLimiter::halve_rate(const ReplyTiming& reply, Duration poll_interval
   const double min_rate =
       rate > kHeadroom ? 1 : to_seconds(poll_interval) / to_seconds(kMaxRequestInterval);
   rate = std::max(rate / 2, std::min(min_rate, 1.0));
+  // The extra polls of the current interval keep their times.
+  last_halving_time_ = std::max(
+      reply.receive_time,
+      reply.send_time +
+          round_to_duration(kMinGapShare * to_nanoseconds(poll_interval) / std::max(rate, 1.0)));
   if (std::exchange(is_hold_due_, false)) {
     hold_end_time_ = reply.receive_time + kHoldFactor * get_reaction_delay(poll_interval);
   }

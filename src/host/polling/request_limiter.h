@@ -77,6 +77,7 @@ class RequestLimiter {
   int lossy_reply_count_ = 0;
   /// The number of further replies for which the last halving counts.
   int overloaded_reply_count_ = 0;
+  /// When the last halving took effect.
   CounterTime last_halving_time_ = CounterTime::min();
   /// When the pending halving is due.
   std::optional<CounterTime> halving_time_;
