@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import json
 import random
+import re
 import socket
 import subprocess
 import sys
@@ -245,6 +246,9 @@ class Fleet(contextlib.ExitStack):
             self.record.lost_ids = self.merge_files("lost-batch", ["lost/*"])["event_id"]
 
     def record_readers(self) -> None:
+        for path in self.directory.glob("logs/reader.*.log"):
+            times = re.findall(r"slice from (\S+)Z has further events, but", path.read_text())
+            self.record.diverged_starts_ns.update(np.array(times, "datetime64[ns]").tolist())
         for run in self.record.readers:
             log_path = self.directory / f"logs/{run.name}.revisions"
             run.revisions = record.load_revisions(log_path, self.record.sources)

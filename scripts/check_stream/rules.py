@@ -80,6 +80,11 @@ def check_final_revision(record: Record, revision: Revision, expected: Array) ->
     has_gap &= description["from_ns"] <= record.disk_loss_ns
     if description["state"] != "complete" and not has_gap:
         yield "final_state", f"it still lacks {lacking_hosts}"
+    if (
+        description["from_ns"] in record.diverged_starts_ns
+        and np.isin(revision.events["event_id"], record.lost_ids).any()
+    ):
+        return  # The host's disk and the only copy were both lost, and the reader has said so.
     is_lost = np.isin(expected["event_id"], record.lost_ids)
     if len(ids := np.setdiff1d(expected["event_id"][~is_lost], revision.events["event_id"])):
         yield "final_events", f"it lacks {len(ids)} events, such as {int(ids[0]):#x}"

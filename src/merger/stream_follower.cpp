@@ -23,6 +23,14 @@ std::string format_slice_start(SliceGrid grid, std::int64_t slice_index) {
   return format_time(UnixTime{Duration{grid.get_interval(slice_index).begin_ns}});
 }
 
+SliceManifest join_revisions(const RevisionList& list) {
+  SliceManifest joined;
+  for (const StoredRevision& revision : list.revisions) {
+    join_sources(joined, revision.manifest.sources);
+  }
+  return joined;
+}
+
 }  // namespace
 
 Result<StreamStart> wait_for_stream(MergerSet& mergers) {
@@ -132,12 +140,29 @@ bool StreamFollower::is_successor(std::int64_t slice_index, const SliceManifest&
        totals.uncertain_count <= returned.uncertain_count)) {
     return false;
   }
+  return manifest.includes_events(decode_returned_manifest(slice_index));
+}
+
+SliceManifest StreamFollower::decode_returned_manifest(std::int64_t slice_index) const {
   const auto recent = recent_manifests_.find(slice_index);
-  if (recent == recent_manifests_.end()) {
-    return true;
+  return recent == recent_manifests_.end()
+             ? SliceManifest{}
+             : decode_stream_record<SliceManifest>(recent->second, "a returned manifest").value();
+}
+
+void StreamFollower::report_divergence(std::int64_t slice_index, const RevisionList& list) const {
+  const SliceManifest joined = join_revisions(list);
+  if (!unreachable_reason_.empty() || !list.warnings.empty() ||
+      joined.get_state() != SourceState::kGap) {
+    return;
   }
-  const auto earlier = decode_stream_record<SliceManifest>(recent->second, "a returned manifest");
-  return earlier && manifest.includes_events(*earlier);
+  if (const SliceManifest returned = decode_returned_manifest(slice_index);
+      !joined.includes_events(returned) && !returned.includes_events(joined)) {
+    options_.log_message(fmt::format(
+        "the slice from {} has further events, but the stream has lost some that were read from "
+        "it; read it again with --from, --to and --accept-gaps, and keep both results",
+        format_slice_start(grid_, slice_index)));
+  }
 }
 
 Result<std::optional<FollowedSlice>> StreamFollower::examine_slice(std::int64_t slice_index) {
@@ -181,6 +206,8 @@ Result<std::optional<FollowedSlice>> StreamFollower::examine_slice(std::int64_t 
   }
   if (slice_index == next_slice_) {
     CURLEW_RETURN_IF_ERROR(explain_wait(list));
+  } else {
+    report_divergence(slice_index, list);
   }
   return std::nullopt;
 }
@@ -188,10 +215,7 @@ Result<std::optional<FollowedSlice>> StreamFollower::examine_slice(std::int64_t 
 Result<> StreamFollower::explain_wait(const RevisionList& list) {
   std::string reason = list.warnings.empty() ? unreachable_reason_ : list.warnings.front();
   if (!list.revisions.empty() && list.warnings.empty()) {
-    SliceManifest joined;
-    for (const StoredRevision& revision : list.revisions) {
-      join_sources(joined, revision.manifest.sources);
-    }
+    const SliceManifest joined = join_revisions(list);
     // An unreachable merger may have a revision from before the gap.
     if (joined.get_state() == SourceState::kGap && unreachable_reason_.empty() &&
         options_.min_state == SourceState::kComplete) {

@@ -61,6 +61,10 @@ class StreamFollower {
   [[nodiscard]] Result<std::optional<FollowedSlice>> examine_slice(std::int64_t slice_index);
   [[nodiscard]] bool is_successor(std::int64_t slice_index, const SliceManifest& manifest) const;
   [[nodiscard]] Result<> explain_wait(const RevisionList& list);
+  /// Returns an empty manifest for a slice that is no longer among the recent ones.
+  [[nodiscard]] SliceManifest decode_returned_manifest(std::int64_t slice_index) const;
+  /// No revision succeeds one whose copies and stamp files are all lost, so a message replaces it.
+  void report_divergence(std::int64_t slice_index, const RevisionList& list) const;
   void remember_slice(std::int64_t slice_index, const SliceManifest& manifest);
 
   FollowerOptions options_;

@@ -15,9 +15,11 @@ import curlew
 import pytest
 from curlew_daemon import Host, start_local_servers
 from programs import Process, run_program, start_program, stop_process, wait_until
+from scripted_server import ScriptedServer
 
 SECOND_NS = 10**9
 SLICE_NS = 500_000_000
+U64_OFFSETS = (16, 24, 32, 40, 48, 56, 72, 80, 88, 96)  # In a block header.
 
 
 class DirectoryStream(contextlib.ExitStack):
@@ -61,6 +63,11 @@ class DirectoryStream(contextlib.ExitStack):
     def start_mergers(self, sources: str = "a a\nb b\n", *arguments: object) -> None:
         for index in range(2):
             self.start_merger(index, sources, *arguments)
+
+    def remove_mergers(self) -> None:
+        for name in ("merger0", "merger1"):
+            self.kill_process(name)
+            (self.directory / name).rename(self.directory / f"old-{name}")
 
     def write_file(self, name: str, times_ns: list[int], bound_ns: int = 20_000) -> None:
         with curlew.StampWriter(self.directory / name) as writer:
@@ -210,6 +217,55 @@ def test_slices_of_deleted_files_survive_the_replacement_of_every_merger(
                 stream.wait_for_output(expected)
 
 
+def test_reader_reports_further_events_of_a_slice_that_has_lost_others(
+    stream: DirectoryStream,
+) -> None:
+    stream.write_file("a/lost.stamps", [stream.start_ns + 100_000_000])
+    stream.start_publishers()
+    stream.start_mergers()
+    output_path = stream.directory / "output"
+    with (
+        output_path.open("w") as output,
+        start_program(
+            "curlewctl",
+            "follow",
+            *stream.merger_options,
+            cwd=stream.directory,
+            stdout=output,
+            stderr=output,
+        ),
+    ):
+        wait_until(lambda: "a/lost.stamps" in output_path.read_text(), "the event")
+        (stream.directory / "a/lost.stamps").unlink()
+        stream.remove_mergers()
+        stream.write_file("b/late.stamps", [stream.start_ns + 200_000_000])
+        stream.start_mergers()
+        wait_until(lambda: "has further events, but" in output_path.read_text(), "the message")
+
+
+@pytest.mark.parametrize("offset_s", [-3600, 3600])
+def test_host_whose_clock_was_far_off_is_awaited_after_its_correction(
+    stream: DirectoryStream, offset_s: int
+) -> None:
+    (stream.directory / "clock").mkdir()
+    with ScriptedServer() as server:
+        server.offset_ns = offset_s * SECOND_NS
+        host = Host(stream.directory / "clock", [server.address])
+        with host.start_daemon():
+            host.wait_for_quorum()
+            options = ["--runtime-dir", host.runtime_directory]
+            stream.start_command("a", *options, "publish", "a", "--since=2020-01-01")
+            stream.start_publishers("b")
+            stream.start_mergers()
+            stream.wait_for_states(["complete" if offset_s > 0 else "sealed"] * 20)
+    stream.start_publishers("a")
+    stream.write_file("a/late.stamps", [stream.start_ns + 100_000_000])
+    stream.wait_for_output(stream.merge_files())
+    stream.kill_process("a")
+    stream.start_ns = time.time_ns() // SLICE_NS * SLICE_NS - 7 * SECOND_NS
+    assert stream.read_manifests()[-1]["missing_sources"] == ["a"]
+
+
 def test_removal_of_a_lost_host_ends_the_wait_for_it(stream: DirectoryStream) -> None:
     stream.start_publishers("a")
     stream.start_mergers()
@@ -262,6 +318,7 @@ def test_file_that_loses_its_clock_identifier_differs_only_in_earlier_flags(
         stream.start_ns = time.time_ns() // SLICE_NS * SLICE_NS - 8 * SECOND_NS
         for event_id in range(100):
             writer.append_event(clock, event_id)
+        assert stream.run_command("follow", *stream.merger_options, "--to=now").returncode == 0
         stream.run_command("follow", *stream.merger_options, "--to", time.time_ns() + SECOND_NS)
         now_ns = time.time_ns()
         writer.append_stamp(curlew.Stamp(now_ns, now_ns - 1, now_ns + 1), 100)
@@ -279,7 +336,9 @@ def falsify_blocks(data: bytearray, generator: random.Random) -> None:
     offset = 128
     while offset < len(data):
         if generator.random() < 0.3:
-            field_offset, size = generator.choice([(10, 2), (64, 4), *((n, 8) for n in FIELDS)])
+            field_offset, size = generator.choice(
+                [(10, 2), (64, 4), *((n, 8) for n in U64_OFFSETS)]
+            )
             old = int.from_bytes(data[offset + field_offset :][:size], "little")
             new = generator.choice([0, 1, -1, 2**63, 2**63 - 1, old + 1, old - SECOND_NS, old // 2])
             start = offset + field_offset
@@ -289,9 +348,6 @@ def falsify_blocks(data: bytearray, generator: random.Random) -> None:
             checksum = zlib.crc32(data[offset : offset + 112] + suffix)
             struct.pack_into("<I", data, offset + 4, checksum)
         offset += 112 + struct.unpack_from("<I", data, offset + 12)[0]
-
-
-FIELDS = (16, 24, 32, 40, 48, 56, 72, 80, 88, 96)
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -315,9 +371,7 @@ def test_false_block_headers_stop_no_merger_and_affect_no_other_source(
     for path in sorted(stream.directory.glob("b/*.stamps")):
         falsify_blocks(data := bytearray(path.read_bytes()), generator)
         path.write_bytes(data)
-    for index in range(2):
-        stream.kill_process(f"merger{index}")
-        (stream.directory / f"merger{index}").rename(stream.directory / f"old{index}")
+    stream.remove_mergers()
     stream.start_mergers()
     rows = [line.split(",") for line in stream.run_follow("--sealed").stdout.splitlines()[1:]]
     assert [row[:5] for row in rows if row[4].startswith("a/")] == expected

@@ -54,13 +54,15 @@ Result<StreamFormat> select_stream_format(const FollowArguments& arguments) {
 
 Result<> complete_follower_options(FollowArguments& arguments, StreamFormat format) {
   FollowerOptions& options = arguments.options;
-  if (arguments.from_time == "now") {
-    options.from_ns = read_system_clock().time_since_epoch().count();
-  } else if (arguments.from_time) {
-    CURLEW_ASSIGN_OR_RETURN(options.from_ns, parse_stream_time("--from", *arguments.from_time));
+  const auto parse_limit = [](std::string_view name, const std::string& text) {
+    return text == "now" ? read_system_clock().time_since_epoch().count()
+                         : parse_stream_time(name, text);
+  };
+  if (arguments.from_time) {
+    CURLEW_ASSIGN_OR_RETURN(options.from_ns, parse_limit("--from", *arguments.from_time));
   }
   if (arguments.to_time) {
-    CURLEW_ASSIGN_OR_RETURN(options.to_ns, parse_stream_time("--to", *arguments.to_time));
+    CURLEW_ASSIGN_OR_RETURN(options.to_ns, parse_limit("--to", *arguments.to_time));
   }
   if (options.to_ns < options.from_ns.value_or(0)) {
     return make_input_error("--to must not be before --from");
