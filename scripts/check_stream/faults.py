@@ -122,7 +122,7 @@ class FaultInjector:
         )
         with self.deletion_lock:
             lost_directory.mkdir(parents=True)
-            for path in directory.glob("[!.]*"):
+            for path in set(directory.iterdir()) - set(directory.glob(".*.next")):
                 path.rename(lost_directory / path.name)
 
     def save_merger_disk(self, merger: str) -> None:
