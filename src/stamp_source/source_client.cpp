@@ -17,6 +17,8 @@ constexpr std::chrono::milliseconds kMinPollInterval{100};
 constexpr std::chrono::milliseconds kMinProbeDelay{250};
 constexpr std::chrono::milliseconds kMaxProbeDelay{8000};
 constexpr std::chrono::seconds kProbeTimeout{5};
+/// While other probes succeed, as after an overload.
+constexpr std::chrono::seconds kMaxProbeTimeout{20};
 
 tl::unexpected<Error> name_error(std::string_view name, const Error& error) {
   return make_failure("{}: {}", name, error.message);
@@ -26,7 +28,7 @@ tl::unexpected<Error> name_error(std::string_view name, const Error& error) {
 
 struct SourceClient::ListingCall {
   StreamInterval interval;
-  SteadyTime deadline;
+  ReadDeadline deadline;
   Callback<SourceListing> callback;
   int remaining_attempt_count = 3;
   std::shared_ptr<const Snapshot> snapshot;
@@ -51,7 +53,7 @@ std::int64_t SourceClient::Snapshot::get_size() const {
 }
 
 void SourceClient::list_interval(const StreamInterval& interval, std::chrono::nanoseconds max_age,
-                                 SteadyTime deadline, Callback<SourceListing> callback) {
+                                 const ReadDeadline& deadline, Callback<SourceListing> callback) {
   const auto call =
       std::make_shared<ListingCall>(ListingCall{interval, deadline, std::move(callback)});
   if (const std::scoped_lock lock(mutex_); snapshot_) {
@@ -167,10 +169,10 @@ void SourceClient::cache_snapshot(std::shared_ptr<const Snapshot> snapshot,
   if (snapshot_ && (snapshot_ == snapshot || snapshot_->request_time > snapshot->request_time)) {
     return;
   }
-  free_cache_size_ += snapshot_ ? snapshot_->get_size() : 0;
+  shared_.free_cache_size += snapshot_ ? snapshot_->get_size() : 0;
   snapshot_.reset();
-  if (free_cache_size_.fetch_sub(snapshot->get_size()) < snapshot->get_size()) {
-    free_cache_size_ += snapshot->get_size();
+  if (shared_.free_cache_size.fetch_sub(snapshot->get_size()) < snapshot->get_size()) {
+    shared_.free_cache_size += snapshot->get_size();
     return;
   }
   snapshot_ = std::move(snapshot);
@@ -178,7 +180,7 @@ void SourceClient::cache_snapshot(std::shared_ptr<const Snapshot> snapshot,
 }
 
 void SourceClient::fetch_range(const ListedRange& range, std::span<std::byte> destination,
-                               SteadyTime deadline, Callback<void> callback) {
+                               const ReadDeadline& deadline, Callback<void> callback) {
   const StampFileId id = range.file.get_id();
   std::unique_lock lock(mutex_);
   const bool is_recent = std::ranges::find(renamed_files_, id) == renamed_files_.end();
@@ -235,11 +237,20 @@ Result<> SourceClient::check_availability() {
     is_probing_ = true;
     next_probe_time_ = now + kMinProbeDelay;
     lock.unlock();
+    const auto is_extended = [this, now] {
+      return steady_clock::now() <
+             std::min(now + kMaxProbeTimeout, shared_.last_recovery_time.load() + kProbeTimeout);
+    };
     // An immediate failure delays no call, so it also ends the suspension and shows its cause.
-    reader_({.name = kListingName, .is_index_file = true, .deadline = now + kProbeTimeout},
+    reader_({.name = kListingName,
+             .is_index_file = true,
+             .deadline = {now + kProbeTimeout, is_extended}},
             [this, now](const Result<std::optional<std::string>>& result) {
               const std::scoped_lock probe_lock(mutex_);
               is_probing_ = false;
+              if (result) {
+                shared_.last_recovery_time = steady_clock::now();
+              }
               is_suspended_ = !result && steady_clock::now() - now > kMinProbeDelay;
             });
   }

@@ -17,15 +17,20 @@ class SourceClient {
   template <typename Value>
   using Callback = std::function<void(Result<Value>)>;
 
-  /// `free_cache_size` is shared by all sources.
-  SourceClient(SourceReader reader, std::atomic<std::int64_t>& free_cache_size)
-      : reader_(std::move(reader)), free_cache_size_(free_cache_size) {}
+  /// Of all sources.
+  struct SharedState {
+    std::atomic<std::int64_t> free_cache_size;
+    std::atomic<SteadyTime> last_recovery_time;  ///< When a source last answered a probe.
+  };
+
+  SourceClient(SourceReader reader, SharedState& shared)
+      : reader_(std::move(reader)), shared_(shared) {}
 
   void list_interval(const StreamInterval& interval, std::chrono::nanoseconds max_age,
-                     SteadyTime deadline, Callback<SourceListing> callback);
+                     const ReadDeadline& deadline, Callback<SourceListing> callback);
   /// `destination` has the range's size.
-  void fetch_range(const ListedRange& range, std::span<std::byte> destination, SteadyTime deadline,
-                   Callback<void> callback);
+  void fetch_range(const ListedRange& range, std::span<std::byte> destination,
+                   const ReadDeadline& deadline, Callback<void> callback);
 
   /// Makes check_availability() fail until the source answers a probe.
   void record_timeout();
@@ -53,7 +58,7 @@ class SourceClient {
   void read_range(const std::shared_ptr<RangeCall>& call);
 
   const SourceReader reader_;
-  std::atomic<std::int64_t>& free_cache_size_;
+  SharedState& shared_;
 
   std::mutex mutex_;  ///< Guards the members below.
   std::shared_ptr<const Snapshot> snapshot_;

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <deque>
 #include <map>
+#include <unordered_map>
 
 #include "common/text.h"
 #include "stamp_source/source_client.h"
@@ -28,12 +29,30 @@ bool is_url_location(const std::string& location) {
   return location.find("://") != std::string::npos;
 }
 
+/// This many unfinished sources, with answers still arriving, are an overload and not slow sources.
+constexpr std::size_t kMinOverloadSourceCount = 8;
+/// In timeouts. Limits the delay that many staggered slow sources can cause.
+constexpr int kMaxOverloadExtension = 20;
+
 /// The results of one call. Reads that outlast its deadline keep it alive.
 template <typename Value>
 class PendingResults {
  public:
-  PendingResults(std::size_t count, SteadyTime deadline)
-      : results_(count), remaining_count_(count), unstarted_count_(count), deadline_(deadline) {}
+  PendingResults(std::span<const std::size_t> source_indexes, SteadyTime deadline)
+      : source_indexes_(source_indexes),
+        results_(source_indexes.size()),
+        unstarted_count_(source_indexes.size()),
+        deadline_(deadline) {
+    for (const std::size_t source_index : source_indexes) {
+      ++remaining_counts_[source_index];
+    }
+  }
+
+  /// Returns whether an overload keeps the items from timing out.
+  bool is_extended() {
+    const std::scoped_lock lock(mutex_);
+    return std::chrono::steady_clock::now() < overload_deadline_;
+  }
 
   /// Returns the deadline of an item that starts now.
   SteadyTime extend_deadline() {
@@ -54,8 +73,15 @@ class PendingResults {
   void set_result(std::size_t index, Result<Value> result) {
     const std::scoped_lock lock(mutex_);
     if (index < results_.size()) {
+      if (const SteadyTime now = std::chrono::steady_clock::now();
+          result && remaining_counts_.size() >= kMinOverloadSourceCount &&
+          now - deadline_ < kMaxOverloadExtension * timeout_) {
+        overload_deadline_ = now + timeout_;
+      }
       results_[index] = std::move(result);
-      --remaining_count_;
+      if (--remaining_counts_[source_indexes_[index]] == 0) {
+        remaining_counts_.erase(source_indexes_[index]);
+      }
       notify_if_done();
     }
   }
@@ -65,7 +91,8 @@ class PendingResults {
     constexpr std::chrono::milliseconds kStallCheckInterval{25};
     std::unique_lock lock(mutex_);
     while (unstarted_count_ > 0 ||
-           (remaining_count_ > 0 && std::chrono::steady_clock::now() < deadline_)) {
+           (!remaining_counts_.empty() &&
+            std::chrono::steady_clock::now() < std::max(deadline_, overload_deadline_))) {
       condition_.wait_for(lock, kStallCheckInterval);
       pool.replace_stalled_thread();
     }
@@ -74,18 +101,22 @@ class PendingResults {
 
  private:
   void notify_if_done() {
-    if (remaining_count_ == 0 && unstarted_count_ == 0) {
+    if (remaining_counts_.empty() && unstarted_count_ == 0) {
       condition_.notify_one();
     }
   }
 
   std::mutex mutex_;
   std::condition_variable condition_;
+  std::span<const std::size_t> source_indexes_;  ///< Valid until take_results() returns.
   std::vector<std::optional<Result<Value>>> results_;
-  std::size_t remaining_count_;
+  std::unordered_map<std::size_t, std::size_t> remaining_counts_;  ///< Of items, by source.
   std::size_t unstarted_count_;
   SteadyTime deadline_;
   SteadyTime last_start_time_ = std::chrono::steady_clock::now();
+  const SteadyTime::duration timeout_ =
+      std::min<SteadyTime::duration>(deadline_ - last_start_time_, std::chrono::days{1});
+  SteadyTime overload_deadline_;
 };
 
 /// Returns the sources whose ranges must fail, so that the others fit in `max_size`.
@@ -124,7 +155,7 @@ std::shared_ptr<std::byte[]> allocate_storage(std::size_t size) {
 class ConcurrentSourceSet final : public SourceSet {
  public:
   explicit ConcurrentSourceSet(const SourceSetOptions& options)
-      : free_cache_size_(static_cast<std::int64_t>(options.max_cache_size)),
+      : shared_state_{.free_cache_size = static_cast<std::int64_t>(options.max_cache_size)},
         pool_(std::max<std::size_t>(options.thread_count, 1)) {}
 
   Result<> add_sources(const std::vector<std::string>& locations, const SourceSetOptions& options) {
@@ -134,7 +165,7 @@ class ConcurrentSourceSet final : public SourceSet {
     for (const std::string& location : locations) {
       if (!is_url_location(location)) {
         sources_.emplace_back(limit_reads(pool_.make_reader(location), max_read_count),
-                              free_cache_size_);
+                              shared_state_);
         source_clients_.push_back(nullptr);
         continue;
       }
@@ -153,7 +184,7 @@ class ConcurrentSourceSet final : public SourceSet {
       source_clients_.push_back(clients_[url_count++ % thread_count].get());
       sources_.emplace_back(
           limit_reads(make_http_reader(*source_clients_.back(), location), max_read_count),
-          free_cache_size_);
+          shared_state_);
     }
     return {};
   }
@@ -162,11 +193,12 @@ class ConcurrentSourceSet final : public SourceSet {
                                                   const StreamInterval& interval,
                                                   std::chrono::nanoseconds max_age,
                                                   Deadline deadline) override {
-    return run_calls<SourceListing>(source_indexes, deadline,
-                                    [&](std::size_t index, Deadline item_deadline, auto callback) {
-                                      sources_[source_indexes[index]].list_interval(
-                                          interval, max_age, item_deadline, std::move(callback));
-                                    });
+    return run_calls<SourceListing>(
+        source_indexes, deadline,
+        [&](std::size_t index, const ReadDeadline& item_deadline, auto callback) {
+          sources_[source_indexes[index]].list_interval(interval, max_age, item_deadline,
+                                                        std::move(callback));
+        });
   }
 
   FetchedRanges fetch_ranges(std::span<const RangeRequest> requests, std::size_t max_size,
@@ -180,7 +212,8 @@ class ConcurrentSourceSet final : public SourceSet {
                         (oversized.contains(source_index) ? 0 : range->get_size()));
     }
     const std::shared_ptr<std::byte[]> storage = allocate_storage(offsets.back());
-    const auto start_call = [&](std::size_t index, Deadline item_deadline, auto callback) {
+    const auto start_call = [&](std::size_t index, const ReadDeadline& item_deadline,
+                                auto callback) {
       const auto& [source_index, range] = requests[index];
       const std::span bytes(storage.get() + offsets[index], storage.get() + offsets[index + 1]);
       if (const auto entry = oversized.find(source_index); entry != oversized.end()) {
@@ -216,16 +249,17 @@ class ConcurrentSourceSet final : public SourceSet {
   template <typename Value>
   std::vector<Result<Value>> run_calls(std::span<const std::size_t> source_indexes,
                                        Deadline deadline, const auto& start_call) {
-    const auto pending = std::make_shared<PendingResults<Value>>(source_indexes.size(), deadline);
+    const auto pending = std::make_shared<PendingResults<Value>>(source_indexes, deadline);
     for (std::size_t index = 0; index < source_indexes.size(); ++index) {
       const auto start_item = [&, pending, index] {
-        const Deadline item_deadline = pending->extend_deadline();
+        const ReadDeadline item_deadline{pending->extend_deadline(),
+                                         [pending] { return pending->is_extended(); }};
         if (const Result<> status = sources_[source_indexes[index]].check_availability(); !status) {
           pending->set_result(index, tl::unexpected(status.error()));
         } else {
           start_call(index, item_deadline, [pending, index, item_deadline](Result<Value> result) {
             // A failure after the deadline is a timeout, and counts as no result.
-            if (result || std::chrono::steady_clock::now() < item_deadline) {
+            if (result || !item_deadline.has_expired()) {
               pending->set_result(index, std::move(result));
             }
           });
@@ -247,7 +281,7 @@ class ConcurrentSourceSet final : public SourceSet {
     return results;
   }
 
-  std::atomic<std::int64_t> free_cache_size_;
+  SourceClient::SharedState shared_state_;
   std::deque<SourceClient> sources_;
   std::vector<HttpClient*> source_clients_;  ///< Null for a directory.
   // These end first, because their threads use the sources.

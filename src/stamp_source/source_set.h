@@ -35,7 +35,8 @@ struct FetchedRanges {
 /// Retrieves listings and ranges from many stamp directories at once. Thread-safe, and concurrent
 /// calls share the connections. Every call returns a result for each item by its deadline. That
 /// moves by the time for which the item waited for the transfer threads, because a timeout closes a
-/// connection, and more handshakes would only add to an overload.
+/// connection, and more handshakes would only add to an overload. For the same reason, each answer
+/// that arrives while 8 or more sources are unfinished renews the timeout, for up to 20 timeouts.
 ///
 /// A source that has let a request time out fails at once in later calls, until it has answered a
 /// probe in the background. It therefore delays one call, and not each.

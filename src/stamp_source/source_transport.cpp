@@ -14,7 +14,7 @@ namespace {
 
 Result<std::optional<std::string>> read_from_directory(const std::filesystem::path& path,
                                                        const SourceRead& read) {
-  if (std::chrono::steady_clock::now() >= read.deadline) {
+  if (read.deadline.has_expired()) {
     return make_failure("the read timed out");
   }
   // A missing directory may be an unmounted file system, so its files are not known to be gone.
@@ -96,10 +96,11 @@ SourceReader make_http_reader(HttpClient& client, std::string base_url) {
     HttpRequest request{
         .url = read.is_index_file ? fmt::format("{}{}/{}", base_url, kIndexDirectoryName, read.name)
                                   : base_url + escape_url_text(read.name),
-        .deadline = read.deadline,
+        .deadline = read.deadline.time,
         .max_body_size = kMaxIndexFileSize,
         .range_destination = read.destination,
-        .range_offset = read.offset};
+        .range_offset = read.offset,
+        .is_extended = read.deadline.is_extended};
     const int expected_status = read.is_index_file ? 200 : 206;
     client.start_request(std::move(request), [expected_status, callback = std::move(callback)](
                                                  Result<HttpResponse> response) {

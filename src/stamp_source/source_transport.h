@@ -12,12 +12,22 @@
 
 namespace curlew {
 
+/// As in HttpRequest.
+struct ReadDeadline {
+  SteadyTime time;
+  std::function<bool()> is_extended;
+
+  [[nodiscard]] bool has_expired() const {
+    return std::chrono::steady_clock::now() >= time && !is_extended();
+  }
+};
+
 struct SourceRead {
   std::string name;
   bool is_index_file = false;  ///< Asks for a whole file of the index directory.
   std::uint64_t offset = 0;
   std::span<std::byte> destination;  ///< Of a stamp file's range. It must outlive the callback.
-  SteadyTime deadline;
+  ReadDeadline deadline;
 };
 
 /// Gets an index file's contents, an empty string for a range, or std::nullopt for a missing file.

@@ -6,6 +6,7 @@
 
 #include <atomic>
 #include <fstream>
+#include <numeric>
 #include <thread>
 
 #include "platform/file_descriptor.h"
@@ -188,6 +189,26 @@ TEST_F(HttpSourceTest, SilentSourceDelaysOneCallAndReturnsByItself) {
   for (const auto deadline = get_distant_deadline(); !list_both_sources().empty();) {
     ASSERT_LT(std::chrono::steady_clock::now(), deadline);
   }
+}
+
+TEST_F(HttpSourceTest, SourcesBehindOneBottleneckDoNotTimeOutWhileAnswersArrive) {
+  constexpr std::size_t kSourceCount = 300;
+  std::mutex bottleneck;
+  const ScriptedHttpServer server([&](const std::string& request, const auto& send) {
+    const std::scoped_lock lock(bottleneck);
+    std::this_thread::sleep_for(std::chrono::milliseconds{10});
+    serve_file(request, send);
+  });
+  const ScriptedHttpServer silent_server([](const auto&, const auto&) {});
+  std::vector<std::string> urls(kSourceCount, server.get_url());
+  urls.push_back(silent_server.get_url());
+  std::vector<std::size_t> indexes(urls.size());
+  std::iota(indexes.begin(), indexes.end(), 0);
+  // The answers take three timeouts together.
+  const auto listings = SourceSet::create(urls, {}).value()->list_sources(
+      indexes, kInterval, {}, std::chrono::steady_clock::now() + std::chrono::seconds{1});
+  EXPECT_EQ(std::ranges::count_if(listings, &Result<SourceListing>::has_value), kSourceCount);
+  EXPECT_FALSE(listings.back());
 }
 
 TEST(SourceLocationTest, RefusesUnsafeUrlsWithoutQuotingThem) {

@@ -89,7 +89,6 @@ class CurlClient final : public HttpClient {
     std::list<Slot>::iterator position;
     Shard* shard = nullptr;
     steady_clock::duration initial_idle_duration{};
-    SteadyTime deadline;
     bool is_active = false;
   };
 
@@ -138,7 +137,7 @@ class CurlClient final : public HttpClient {
         return;
       }
       if (const SteadyTime now = steady_clock::now(); is_stopping_ || now >= next_check_time_) {
-        expire_requests(is_stopping_ ? SteadyTime::max() : now);
+        expire_requests(now);
         next_check_time_ = now + kDeadlineCheckInterval;
       }
       start_queued_requests();
@@ -174,14 +173,14 @@ class CurlClient final : public HttpClient {
   void expire_requests(SteadyTime now) {
     for (auto next = running_.begin(); next != running_.end();) {
       Slot& slot = *next++;
-      if (slot.deadline <= now) {
+      if (is_stopping_ || slot.get_request().has_expired(now)) {
         finish_slot(slot, CURLE_OPERATION_TIMEDOUT);
       } else if (idle_duration_ - slot.initial_idle_duration >= kMaxActiveDuration) {
         active_count_ -= std::exchange(slot.is_active, false) ? 1 : 0;
       }
     }
-    std::erase_if(queued_, [now](const QueuedRequest& queued) {
-      if (queued.request.deadline > now) {
+    std::erase_if(queued_, [this, now](const QueuedRequest& queued) {
+      if (!is_stopping_ && !queued.request.has_expired(now)) {
         return false;
       }
       queued.callback(make_timeout_error());
@@ -191,7 +190,7 @@ class CurlClient final : public HttpClient {
 
   void start_queued_requests() {
     for (; active_count_ < max_active_count_ && prepare_next_request(); queued_.pop_front()) {
-      if (queued_.front().request.deadline <= steady_clock::now()) {
+      if (queued_.front().request.has_expired(steady_clock::now())) {
         queued_.front().callback(make_timeout_error());
         continue;
       }
@@ -203,7 +202,6 @@ class CurlClient final : public HttpClient {
       slot.position = running_.begin();
       slot.shard = &choose_shard(queued_.front().request.url);
       slot.initial_idle_duration = idle_duration_;
-      slot.deadline = queued_.front().request.deadline;
       slot.is_active = true;
       ++active_count_;
       slot.prepare_request(std::move(queued_.front().request), std::move(queued_.front().callback));

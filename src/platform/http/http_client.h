@@ -34,6 +34,13 @@ struct HttpRequest {
   /// the status is 206, and any other successful response is an error.
   std::span<std::byte> range_destination;
   std::uint64_t range_offset = 0;
+  /// If set, the request continues past `deadline` for as long as this returns true. It runs on the
+  /// client's thread.
+  std::function<bool()> is_extended;
+
+  [[nodiscard]] bool has_expired(std::chrono::steady_clock::time_point now) const {
+    return deadline <= now && !(is_extended && is_extended());
+  }
 };
 
 struct HttpResponse {

@@ -182,6 +182,7 @@ Result<HttpResponse> HttpTransfer::make_response(CURLcode code) {
 }
 
 void HttpTransfer::finish_request(CURLcode code) {
+  request_.is_extended = nullptr;
   std::exchange(callback_, {})(make_response(code));
 }
 

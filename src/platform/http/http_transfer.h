@@ -29,6 +29,8 @@ class HttpTransfer {
   [[nodiscard]] static HttpTransfer& find_by_handle(CURL* handle);
   [[nodiscard]] CURL* get_handle() const { return handle_.get(); }
 
+  [[nodiscard]] const HttpRequest& get_request() const { return request_; }
+
   void prepare_request(HttpRequest request, HttpClient::Callback callback);
   /// Calls the request's callback.
   void finish_request(CURLcode code);
