@@ -96,3 +96,7 @@ A reader decodes an event in 7 ns, and a pipe takes 15 ns more for its 40 bytes.
 - Four jobs that each fetched 140 MB on one thread made each other time out, and sealed slices without healthy hosts. The timeout now grows with all pending bytes.
 - A timeout closes a TLS connection, and 4,000 handshakes take 15 to 22 core-seconds. On an overloaded machine, timeouts and handshakes then fed each
   other: no event was lost, but the p99 was 31 s. Deadlines now exclude the wait for the merger's own threads, and the first contact is made once, with 5 s.
+
+## The questions for a cluster
+
+One machine cannot show whether mergers scale when they share nothing but the network, or what survives a loss of power. Eight machines serve the 4,000 sources, eight merge, and one reads.
