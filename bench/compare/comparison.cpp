@@ -97,11 +97,8 @@ Result<std::vector<Score>> run_comparison(sim::Scenario scenario,
                                           ? MachineClock::kMonotonicRaw
                                           : MachineClock::kRealtime);
     }
-    const RunPlan plan{scenario,
-                       describe_run(scenario, "compare", participant.name),
-                       sim::HostRange{0, host_count - 1},
-                       start_time,
-                       clock};
+    const RunPlan plan{scenario, describe_run(scenario, "compare", participant.name),
+                       sim::HostRange{0, host_count - 1}, start_time, clock};
     CURLEW_ASSIGN_OR_RETURN(fleets.emplace_back(), Fleet::create_fleet(plan, options.recorder));
     CURLEW_RETURN_IF_ERROR(start_participant(*fleets.back(), participant, programs));
   }
