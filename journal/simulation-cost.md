@@ -184,7 +184,7 @@ Each figure is CPU time over that of the previous version, with both on one core
 | Profile-guided optimization | 0.986 | |
 | The interleaved state swapped field by field | 23 instructions | Harder to read |
 
-### The steady window
+### The steady window, reverted
 
 A move replays one and a half windows, so at eight moves each exchange was folded ten times: a fifth of all instructions.
 
@@ -193,25 +193,37 @@ A move replays one and a half windows, so at eight moves each exchange was folde
 | 22.5 s | 71.272% | 79.968% |
 | Always 45 s | 71.246% | 79.900% |
 | Always 60 s | 71.178% | 79.879% |
-| 67.5 s while steady (chosen) | 71.270% | 79.976% |
+| 67.5 s while steady | 71.270% | 79.976% |
 | 90 s while steady | 71.270% | 79.972% |
 
 The means made a fixed 45 s look free. But from 40 s on, `RestartBehindAQueueDoesNotShortenTheHoldover` lost answers: behind a new queue, the oldest
-exchanges are the only good ones. So the window takes the long step only if the exchanges that remain are as good as those that it drops. With 90 s,
+exchanges are the only good ones. So the window took the long step only if the exchanges that remain are as good as those that it drops. With 90 s,
 it would be shorter than the 110 s for which a server's best limit counts.
 
-**The bound is still proved.** The rule only selects the window's start, which is never earlier than before, and the replay of any part of a log
-holds. It reads round trips and advertised errors, so no declaration changes it. Any server can prevent the long step and none can cause
-it, so liars do not shorten the window. The cost is that the comparison of the old and the new bound at a move, which can
-show too many liars, runs every 67.5 s on steady paths.
+The bound stayed proved, because the rule only selected a later start, and the replay of any part of a log holds.
 
-| Check | 22.5 s | Chosen |
+| Check | 22.5 s | 67.5 s while steady |
 | --- | --- | --- |
 | Within 50 us, 120 random scenarios | 92.85% | 92.87% |
 | Bound within 50 us, 80 declared ones | 76.38% | 76.46% |
 | Availability, 1,000 swarm scenarios | 79.105% | 79.093% |
 
 No scenario lost 5 points or failed, and 450 seeds of the search's four families had no wrong answer.
+
+**A review reverted it, because contradictions came later or never.** A shorter window has fewer earlier intervals and wider rate limits to contradict, and the comparison at a move ran a third as often.
+An undetected violation raises no alarm, and the history then refines with its intervals. Each row has 600 scripted traces for each kind of fault, with the same exchanges for both steps.
+
+| Traces | Measure | 22.5 s | 67.5 s while steady |
+| --- | --- | --- | --- |
+| 3,000 outside the fault model: three to six servers that ramp, false declarations, or an oscillator outside its envelope | With a contradiction | 1,275 | 1,262 |
+| | Missed by this step alone, although answers were wrong | 1 | 10 |
+| | Found later than with the other step | 38, by up to 60 s | 84, by up to 36 s |
+| | Seconds with a wrong answer | 116,554 | 115,412; up to 51 more in one trace |
+| 1,200 with an outage or a 3 ms detour | Answered seconds | 58,521 | 58,200; up to 5 fewer in one trace |
+| 600 with three silent servers and one liar | Answered seconds | 272,784 | 272,324; up to 22 fewer in one trace |
+| | Longest window | 264 s | 295 s |
+
+The last row exceeds 3 minutes because a window does not move if that would end the bound.
 
 ### What stands in the way
 
@@ -233,6 +245,7 @@ that does less for each exchange in every layer, or a warmup that does not run i
 
 ### Memory
 
-The window's log has 120 bytes for each exchange, and is up to 0.5 MB in fast polls. With 400 hosts, half of them behind a full queue, 0.5.0 peaks at
+The window's log had 120 bytes for each exchange, and was up to 0.5 MB in fast polls. With 400 hosts, half of them behind a full queue, 0.5.0 peaks at
 125 MB, the log with a vector for each round at 208, and the array at 291. The array's growth leaves holes in the heap, and a long step delays the merging.
-A packed exchange of 64 bytes, in chunks of one size, would remove most of that. It was not built.
+
+The log now has exchanges of 72 bytes in a deque, whose blocks have one size. With the same scores, that took the peak from 265 to 178 MB for 4% more CPU time.

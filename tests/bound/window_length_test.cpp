@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include <random>
-
 #include "bound/bound_driver.h"
 #include "estimator/bound/bound_estimator.h"
 #include "estimator/bound/bound_window.h"
@@ -51,74 +49,18 @@ TEST(WindowMoveTest, KeepsTheRateLimitsOfABoundThatFollowsALongOutage) {
   }
 }
 
-TEST(WindowMoveTest, MovesByThreeStepsWhileAllPathsAreSteady) {
+// A longer step delays or loses contradictions; see journal/simulation-cost.md.
+TEST(WindowMoveTest, MovesByAnEighthOnSteadyPaths) {
   ScriptedNetwork network;
   BoundEstimator bound({.server_count = 6});
   run_bound(bound, network, 4min);
-  Interval<Duration> lengths{Duration::max(), {}};
   for (int second = 0; second < 600; ++second) {
     run_bound(bound, network, 1s);
-    lengths = lengths.extend_to(bound.get_snapshot().value().counter -
-                                bound.get_window()->get_log().get_window_start());
+    const Duration length =
+        bound.get_snapshot().value().counter - bound.get_window()->get_log().get_window_start();
+    ASSERT_GE(length, kLiarWindow * 7 / 8);
+    ASSERT_LE(length, kLiarWindow);
   }
-  EXPECT_NEAR(to_seconds(lengths.low), 113, 1);
-  EXPECT_LE(lengths.high, kLiarWindow);
-}
-
-TEST(WindowMoveTest, MovesByOneStepAfterOnePathGotWorse) {
-  int move_count = 0;
-  for (Duration phase = 0s; phase < 68s; phase += 7s) {
-    for (const bool is_outage : {false, true}) {
-      ScriptedNetwork network;
-      BoundEstimator bound({.server_count = 6});
-      run_bound(bound, network, 5min + phase);
-      network.paths[4].is_reachable = !is_outage;
-      network.paths[4].forward_delay += 200us;
-      run_bound(bound, network, 28s);
-      for (int second = 28; second < 100; ++second) {
-        const Duration previous_length = get_window_length(bound, network);
-        run_bound(bound, network, 1s);
-        if (const Duration length = get_window_length(bound, network); length < previous_length) {
-          EXPECT_GE(length, kLiarWindow * 7 / 8);
-          ++move_count;
-        }
-      }
-    }
-  }
-  EXPECT_GE(move_count, 20);
-}
-
-TEST(WindowMoveTest, FurtherServersAndDeclarationsNeverShortenTheWindow) {
-  std::mt19937 random(1);
-  ScriptedNetwork network;
-  BoundEstimator all({.server_count = 6});
-  BoundEstimator declared({.server_count = 6});
-  BoundEstimator without_two({.server_count = 6});
-  int longer_count = 0;
-  for (int second = 0; second < 20'000; ++second) {
-    if (random() % 150 == 0) {
-      network.paths[random() % 6].forward_delay = 150us + 500us * (random() % 3);
-    }
-    network.run_second(
-        [&](Exchange exchange) {
-          all.add_exchange(exchange);
-          if (exchange.server_index < 4) {
-            without_two.add_exchange(exchange);
-          }
-          exchange.min_delays = {140us, 140us};
-          declared.add_exchange(exchange);
-        },
-        [&] {
-          for (BoundEstimator* bound : {&all, &declared, &without_two}) {
-            std::ignore = bound->update_bound(network.counter);
-          }
-        });
-    ASSERT_EQ(get_window_length(all, network), get_window_length(declared, network)) << second;
-    ASSERT_GE(get_window_length(all, network), get_window_length(without_two, network)) << second;
-    longer_count +=
-        get_window_length(all, network) > get_window_length(without_two, network) ? 1 : 0;
-  }
-  EXPECT_GT(longer_count, 100);
 }
 
 struct PollResult {

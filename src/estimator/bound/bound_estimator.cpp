@@ -338,8 +338,8 @@ bool BoundEstimator::restore_state(ByteReader& reader, const RestoreContext& con
   log.open_resets.set();
   // An inherited interval has no exchanges that show its declarations.
   min_delays_ = select_states(context.min_delays, context.saved_server_indexes, server_count);
-  for (const Exchange& exchange : log.exchanges) {
-    min_delays_[exchange.server_index] = exchange.min_delays;
+  for (const LoggedExchange& logged : log.exchanges) {
+    min_delays_[logged.get_server_index()] = logged.to_exchange().min_delays;
   }
   replace_log(std::move(log));
   return true;

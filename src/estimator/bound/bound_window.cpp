@@ -14,10 +14,6 @@ constexpr Duration kMaxLearningTime = std::chrono::minutes{12};
 
 /// The window moves by this fraction of its length at a time.
 constexpr int kWindowStepCount = 8;
-
-/// Each move costs a replay, so a window of kLiarWindow moves by this many steps while its paths
-/// are steady. See journal/simulation-cost.md.
-constexpr int kSteadyStepCount = 3;
 /// At the default length, this spacing widens a restored bound by about 1%.
 constexpr double kSavedSpacingShare = 13.0 / to_seconds(kLiarWindow);
 
@@ -74,13 +70,7 @@ bool BoundWindow::limit_length(Duration length) {
   // The start is a multiple of the step, so it does not depend on when a quorum allowed a move.
   const Duration step = length / kWindowStepCount;
   next_move_counter_ = bound_.get_counter() + kLiarWindow / kWindowStepCount;
-  const auto find_start = [expiry](Duration unit) {
-    return expiry + unit - expiry.time_since_epoch() % unit;
-  };
-  const CounterTime steady_start = find_start(kSteadyStepCount * step);
-  const bool is_steady = length == kLiarWindow && steady_start > find_start(step) &&
-                         log_.is_steady_since(steady_start, step);
-  return move_window(is_steady ? steady_start : find_start(step));
+  return move_window(expiry + step - expiry.time_since_epoch() % step);
 }
 
 bool BoundWindow::move_window(CounterTime min_start) {
@@ -97,11 +87,6 @@ bool BoundWindow::move_window(CounterTime min_start) {
     if (!next->time.overlaps_with(current->time) || !next->drift.overlaps_with(current->drift)) {
       return false;
     }
-  }
-  // Keeping the buffer, unless it is far too large, avoids holes in the heap.
-  if (std::vector<Exchange>& buffer = log_.exchanges; buffer.capacity() < 2 * buffer.size()) {
-    buffer = moved->log_.exchanges;
-    buffer.swap(moved->log_.exchanges);
   }
   *this = std::move(*moved);
   return true;

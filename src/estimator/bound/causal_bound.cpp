@@ -80,14 +80,14 @@ void CausalBound::add_exchange(const Exchange& exchange) {
 }
 
 [[gnu::flatten]] void CausalBound::add_inputs(std::bitset<kMaxServerCount> reset_servers,
-                                              std::span<const Exchange> exchanges) {
+                                              const LoggedExchanges& exchanges) {
   for (std::size_t index = 0; reset_servers.any() && index < sources_.size(); ++index) {
     if (reset_servers[index]) {
       reset_server(index);
     }
   }
-  for (const Exchange& exchange : exchanges) {
-    add_exchange(exchange);
+  for (const LoggedExchange& logged : exchanges) {
+    add_exchange(logged.to_exchange());
   }
 }
 

@@ -88,7 +88,7 @@ class CausalBound {
   [[nodiscard]] BoundTerms get_terms(CounterTime now) const;
 
  private:
-  void add_inputs(std::bitset<kMaxServerCount> reset_servers, std::span<const Exchange> exchanges);
+  void add_inputs(std::bitset<kMaxServerCount> reset_servers, const LoggedExchanges& exchanges);
   /// No vote reads the verdicts, so only the last one of a series needs `sets_verdicts`.
   [[nodiscard]] bool count_votes(const VoteRound& round, bool sets_verdicts);
   /// A group whose servers have no time in common has lied, and is silent.

@@ -14,8 +14,8 @@ void update_exchanges(ExchangeLog& log, const auto& update_exchange) {
   std::size_t kept_count = 0;
   const auto update_until = [&](std::size_t end_index) {
     for (; index < end_index; ++index) {
-      if (update_exchange(log.exchanges[index])) {
-        log.exchanges[kept_count++] = log.exchanges[index];
+      if (Exchange exchange = log.exchanges[index].to_exchange(); update_exchange(exchange)) {
+        log.exchanges[kept_count++] = LoggedExchange(exchange);
       }
     }
     return kept_count;
@@ -26,31 +26,6 @@ void update_exchanges(ExchangeLog& log, const auto& update_exchange) {
   log.exchanges.resize(update_until(log.exchanges.size()));
 }
 
-/// One server's exchanges in a period.
-struct PeriodSummary {
-  /// Of their limits, as the replies advertise them.
-  Duration min_width = Duration::max();
-  std::size_t exchange_count = 0;
-};
-
-/// Returns the summaries, by server index, of the rounds from `begin` until just before `end`.
-std::array<PeriodSummary, kMaxServerCount> summarize_period(const ExchangeLog& log,
-                                                            CounterTime begin, CounterTime end) {
-  const auto find_exchange = [&log](CounterTime counter) {
-    const auto round = std::ranges::lower_bound(log.rounds, counter, {}, &VoteRound::counter);
-    return log.exchanges.begin() + log.get_begin_index(round - log.rounds.begin());
-  };
-  std::array<PeriodSummary, kMaxServerCount> summaries;
-  for (const Exchange& exchange : std::span(find_exchange(begin), find_exchange(end))) {
-    const Duration error = exchange.advertised_error ? exchange.advertised_error->root_distance
-                                                     : exchange.root_distance;
-    PeriodSummary& summary = summaries[exchange.server_index];
-    summary.min_width = select_min(summary.min_width, exchange.get_round_trip() + 2 * error);
-    ++summary.exchange_count;
-  }
-  return summaries;
-}
-
 void limit_delays(MinDelays& delays, const MinDelays& limits) {
   delays = {std::min(delays.forward, limits.forward), std::min(delays.reverse, limits.reverse)};
 }
@@ -59,35 +34,15 @@ void limit_delays(MinDelays& delays, const MinDelays& limits) {
 
 bool ExchangeLog::has_declaration() const {
   return !inherited_bounds.empty() ||
-         std::ranges::any_of(std::span(exchanges).first(get_begin_index(rounds.size())),
-                             is_declared);
-}
-
-bool ExchangeLog::is_steady_since(CounterTime counter, Duration period) const {
-  // Limits widen by more than this in a minute at any drift that they can prove.
-  constexpr Duration kWidthTolerance = std::chrono::microseconds{100};
-  constexpr std::size_t kMinExchangeCount = 8;
-  if (rounds.empty() || rounds.back().counter - counter < period || !inherited_bounds.empty()) {
-    return false;
-  }
-  const auto earlier = summarize_period(*this, CounterTime::min(), counter);
-  for (CounterTime end = rounds.back().counter; end - period >= counter; end -= period) {
-    if (!std::ranges::equal(earlier, summarize_period(*this, end - period, end),
-                            [&](const PeriodSummary& old, const PeriodSummary& recent) {
-                              return old.exchange_count == 0 ||
-                                     (recent.exchange_count >= kMinExchangeCount &&
-                                      recent.min_width - kWidthTolerance <= old.min_width);
-                            })) {
-      return false;
-    }
-  }
-  return true;
+         std::ranges::any_of(get_exchanges(0, rounds.size()), is_declared,
+                             &LoggedExchange::to_exchange);
 }
 
 void ExchangeLog::reset_server(std::size_t server_index) {
   open_resets[server_index] = true;
-  const auto removed = std::ranges::remove(exchanges.begin() + get_begin_index(rounds.size()),
-                                           exchanges.end(), server_index, &Exchange::server_index);
+  const auto removed =
+      std::ranges::remove(exchanges.begin() + get_begin_index(rounds.size()), exchanges.end(),
+                          server_index, &LoggedExchange::get_server_index);
   exchanges.erase(removed.begin(), removed.end());
 }
 

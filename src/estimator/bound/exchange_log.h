@@ -2,11 +2,14 @@
 
 #include <bitset>
 #include <cstddef>
+#include <deque>
 #include <optional>
+#include <ranges>
 #include <span>
 #include <vector>
 
 #include "estimator/bound/interval.h"
+#include "estimator/bound/logged_exchange.h"
 #include "estimator/estimator.h"
 
 namespace curlew {
@@ -51,6 +54,8 @@ struct VoteRound {
   std::vector<Interval<Duration>> margins;
 };
 
+using LoggedExchanges = std::ranges::subrange<std::deque<LoggedExchange>::const_iterator>;
+
 /// Everything on which the bound rests, apart from the settings. Removing an exchange or a round
 /// only removes evidence, so the bound of any such part holds too.
 struct ExchangeLog {
@@ -64,26 +69,20 @@ struct ExchangeLog {
     return round_index == 0 ? 0 : rounds[round_index - 1].end_index;
   }
 
-  [[nodiscard]] std::span<const Exchange> get_exchanges(std::size_t round_index) const {
-    return std::span(exchanges)
-        .first(round_index < rounds.size() ? rounds[round_index].end_index : exchanges.size())
-        .subspan(get_begin_index(round_index));
+  /// Returns those of the rounds from `first_index` until just before `end_index`.
+  [[nodiscard]] LoggedExchanges get_exchanges(std::size_t first_index,
+                                              std::size_t end_index) const {
+    return {exchanges.begin() + get_begin_index(first_index),
+            end_index <= rounds.size() ? exchanges.begin() + get_begin_index(end_index)
+                                       : exchanges.end()};
+  }
+
+  [[nodiscard]] LoggedExchanges get_exchanges(std::size_t round_index) const {
+    return get_exchanges(round_index, round_index + 1);
   }
 
   /// Adds `exchange` to the open round.
-  void add_exchange(const Exchange& exchange) {
-    // The exchanges are most of a host's memory, so their capacity does not double.
-    if (exchanges.size() == exchanges.capacity()) [[unlikely]] {
-      exchanges.reserve(exchanges.size() + exchanges.size() / 4 + kMaxServerCount);
-    }
-    exchanges.push_back(exchange);
-  }
-
-  /// Whether the rounds from `counter` on replace the earlier ones: each server of those has
-  /// several exchanges, and about as narrow a one, in every `period` that lies between `counter`
-  /// and the last round. No declaration affects the result, and a further server can only make it
-  /// false.
-  [[nodiscard]] bool is_steady_since(CounterTime counter, Duration period) const;
+  void add_exchange(const Exchange& exchange) { exchanges.emplace_back(exchange); }
 
   /// Whether the bound may rest on a `min_delay`, a `max_error` or `single_link`.
   [[nodiscard]] bool has_declaration() const;
@@ -119,7 +118,8 @@ struct ExchangeLog {
   std::vector<VoteRound> rounds;
   /// In the order of their arrival. Each has the weakest declarations that its server has had
   /// since. Those after the last round's belong to the open round, whose vote has not taken place.
-  std::vector<Exchange> exchanges;
+  /// A deque has no spare capacity, and its blocks of one size do not fragment the heap.
+  std::deque<LoggedExchange> exchanges;
   /// The `reset_servers` of the open round.
   std::bitset<kMaxServerCount> open_resets;
   /// A replay first learns the drift limits at `start` from this many rounds.

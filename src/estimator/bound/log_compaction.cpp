@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cstdint>
+#include <iterator>
 #include <span>
 #include <utility>
 #include <vector>
@@ -68,12 +69,12 @@ class RoundMerger {
   /// Appends the round `last_index`, with the resets and the exchanges from `first_index` on.
   void append_merged_round(std::size_t first_index, std::size_t last_index, ExchangeLog& log) {
     VoteRound& merged = log.rounds.emplace_back(source_.rounds[last_index]);
-    if (const std::span exchanges = source_.get_exchanges(first_index);
+    if (const LoggedExchanges exchanges = source_.get_exchanges(first_index);
         !drift_ && first_index == last_index &&
-        std::ranges::none_of(exchanges, [this](const Exchange& exchange) {
-          return exchange.counter_send < min_send_;
+        std::ranges::none_of(exchanges, [this](const LoggedExchange& logged) {
+          return logged.get_counter_send() < min_send_;
         })) {
-      log.exchanges.insert(log.exchanges.end(), exchanges.begin(), exchanges.end());
+      std::ranges::copy(exchanges, std::back_inserter(log.exchanges));
     } else {
       merged.reset_servers = find_candidates(first_index, last_index);
       append_candidates(source_.get_begin_index(first_index), merged.end_index,
@@ -86,7 +87,7 @@ class RoundMerger {
   /// One server's exchanges since its last reset, from `min_send_` on.
   struct Candidates {
     std::size_t min_index = 0;
-    std::size_t last_index = 0;
+    const LoggedExchange* last = nullptr;
     std::size_t count = 0;
   };
 
@@ -95,6 +96,7 @@ class RoundMerger {
     std::bitset<kMaxServerCount> reset_servers;
     candidates_ = {};
     std::size_t index = source_.get_begin_index(first_index);
+    auto logged = source_.exchanges.begin() + index;
     for (const VoteRound& round :
          std::span(source_.rounds).subspan(first_index, last_index + 1 - first_index)) {
       reset_servers |= round.reset_servers;
@@ -104,11 +106,11 @@ class RoundMerger {
           candidates_[server_index] = {.min_index = index};
         }
       }
-      for (; index < round.end_index; ++index) {
-        if (const Exchange& exchange = source_.exchanges[index];
-            exchange.counter_send >= min_send_) {
-          candidates_[exchange.server_index].last_index = index;
-          ++candidates_[exchange.server_index].count;
+      for (; index < round.end_index; ++index, ++logged) {
+        if (logged->get_counter_send() >= min_send_) {
+          Candidates& candidates = candidates_[logged->get_server_index()];
+          candidates.last = &*logged;
+          ++candidates.count;
         }
       }
     }
@@ -116,7 +118,8 @@ class RoundMerger {
   }
 
   /// With `is_selective`, appends only the tightest candidates.
-  void append_candidates(std::size_t begin, std::size_t end, bool is_selective, ExchangeLog& log) {
+  [[gnu::flatten]] void append_candidates(std::size_t begin, std::size_t end, bool is_selective,
+                                          ExchangeLog& log) {
     is_kept_.assign(end - begin, 0);
     points_.resize(std::max(points_.size(), 2 * (end - begin)));
     std::array<Interval<LimitHull>, kMaxServerCount> hulls;
@@ -126,17 +129,17 @@ class RoundMerger {
       hulls[server_index] = {LimitHull(storage), LimitHull(storage + count)};
       storage += 2 * count;
     }
-    for (std::size_t index = begin; index < end; ++index) {
-      const Exchange& exchange = source_.exchanges[index];
-      const Candidates& candidates = candidates_[exchange.server_index];
-      if (index < candidates.min_index || exchange.counter_send < min_send_) {
+    auto logged = source_.exchanges.begin() + begin;
+    for (std::size_t index = begin; index < end; ++index, ++logged) {
+      const Candidates& candidates = candidates_[logged->get_server_index()];
+      if (index < candidates.min_index || logged->get_counter_send() < min_send_) {
         continue;
       }
       if (!is_selective || candidates.count == 1) {
         is_kept_[index - begin] = 1;
       } else {
-        add_points(exchange, index - begin, source_.exchanges[candidates.last_index],
-                   hulls[exchange.server_index]);
+        add_points(logged->to_exchange(), index - begin, candidates.last->to_exchange(),
+                   hulls[logged->get_server_index()]);
       }
     }
     for (const auto& [low, high] : hulls) {
@@ -196,12 +199,10 @@ ExchangeLog start_moved_log(const ExchangeLog& log, CounterTime min_start) {
   CounterTime first_send = CounterTime::max();
   for (std::size_t index = 0; index < log.rounds.size() && first_send == CounterTime::max();
        ++index) {
-    for (const Exchange& exchange : log.rounds[index].counter >= moved.start
-                                        ? log.get_exchanges(index)
-                                        : std::span<const Exchange>{}) {
-      first_send = exchange.counter_send >= moved.start
-                       ? std::min(first_send, exchange.counter_send)
-                       : first_send;
+    for (const LoggedExchange& logged :
+         log.rounds[index].counter >= moved.start ? log.get_exchanges(index) : LoggedExchanges{}) {
+      const CounterTime send = logged.get_counter_send();
+      first_send = send >= moved.start ? std::min(first_send, send) : first_send;
     }
   }
   if (first_send != CounterTime::max() && moved.inherited_bounds.empty() &&
@@ -221,7 +222,6 @@ ExchangeLog make_compact_log(const ExchangeLog& log, const CompactionSettings& s
   if (!settings.drift) {
     // Until the next move, the log grows to about its present size.
     constexpr std::size_t kSlackDivisor = 16;
-    compact.exchanges.reserve(log.exchanges.size());
     compact.rounds.reserve(log.rounds.size() + log.rounds.size() / kSlackDivisor);
   }
   const std::vector<VoteRound>& rounds = log.rounds;
@@ -248,8 +248,7 @@ ExchangeLog make_compact_log(const ExchangeLog& log, const CompactionSettings& s
     last_kept = round.counter;
     compact.lookahead_round_count += round.counter - compact.start <= age ? 1 : 0;
   }
-  const std::span open_exchanges = log.get_exchanges(rounds.size());
-  compact.exchanges.insert(compact.exchanges.end(), open_exchanges.begin(), open_exchanges.end());
+  std::ranges::copy(log.get_exchanges(rounds.size()), std::back_inserter(compact.exchanges));
   return compact;
 }
 

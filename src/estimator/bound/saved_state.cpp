@@ -1,6 +1,7 @@
 #include "estimator/bound/saved_state.h"
 
 #include <algorithm>
+#include <iterator>
 #include <ranges>
 #include <utility>
 
@@ -127,8 +128,10 @@ namespace {
 BoundMessage to_bound_message(SavedBound saved) {
   BoundMessage message{std::move(saved)};
   for (std::size_t index = 0; index < message.log.rounds.size(); ++index) {
-    const std::span exchanges = message.log.get_exchanges(index);
-    message.rounds.push_back({message.log.rounds[index], {exchanges.begin(), exchanges.end()}});
+    message.rounds.push_back({message.log.rounds[index]});
+    std::ranges::transform(message.log.get_exchanges(index),
+                           std::back_inserter(message.rounds.back().exchanges),
+                           &LoggedExchange::to_exchange);
   }
   return message;
 }
@@ -136,7 +139,9 @@ BoundMessage to_bound_message(SavedBound saved) {
 SavedBound from_bound_message(BoundMessage message) {
   ExchangeLog& log = message.log;
   for (const SavedRound& round : message.rounds) {
-    log.exchanges.insert(log.exchanges.end(), round.exchanges.begin(), round.exchanges.end());
+    for (const Exchange& exchange : round.exchanges) {
+      log.add_exchange(exchange);
+    }
     log.rounds.emplace_back(round).end_index = log.exchanges.size();
   }
   return {std::move(log), std::move(message.sources), message.last_envelope};
@@ -176,15 +181,15 @@ std::optional<SavedBound> read_saved_interval(ByteReader& reader, std::uint32_t 
   return saved;
 }
 
-bool is_valid_exchange(const Exchange& exchange, const Interval<CounterTime>& counters) {
+/// Checks the fields that a LoggedExchange could truncate, and the server's times.
+bool is_valid_exchange(const Exchange& exchange) {
   constexpr Interval<Duration> kDelays{{}, std::chrono::seconds{1}};
   constexpr TimeInterval kServerTimes{{}, UnixTime{kTimestampLimit}};
   constexpr Interval<Duration> kErrors{{}, kRootDistanceLimit};
   return exchange.server_index < kMaxServerCount &&
          kServerTimes.contains(exchange.server_receive) &&
          kServerTimes.contains(exchange.server_transmit) &&
-         kErrors.contains(exchange.root_distance) && counters.contains(exchange.counter_send) &&
-         counters.contains(exchange.counter_receive) &&
+         kErrors.contains(exchange.root_distance) &&
          Interval<Duration>{{}, kLiarWindow}.contains(exchange.declared_send_latency) &&
          kDelays.contains(exchange.min_delays.forward) &&
          kDelays.contains(exchange.min_delays.reverse) &&
@@ -221,9 +226,14 @@ bool is_valid_log(const ExchangeLog& log) {
     return kSupportedCounters.contains(round.counter) && round.counter >= begin &&
            round.counter - begin <= 2 * kMaxIntegrationStep && round.liar_count < kMaxServerCount &&
            std::ranges::all_of(round.margins, is_valid_margin) &&
-           std::ranges::all_of(log.get_exchanges(index), [&](const Exchange& exchange) {
-             return is_valid_exchange(exchange, {begin - kLiarWindow, round.counter});
-           });
+           std::ranges::all_of(
+               log.get_exchanges(index),
+               [&](const Exchange& exchange) {
+                 const Interval<CounterTime> counters{begin - kLiarWindow, round.counter};
+                 return counters.contains(exchange.counter_send) &&
+                        counters.contains(exchange.counter_receive);
+               },
+               &LoggedExchange::to_exchange);
   };
   if (!kSupportedCounters.contains(log.start) || log.lookahead_round_count > log.rounds.size() ||
       !std::ranges::all_of(log.inherited_bounds, is_valid_bound)) {
@@ -260,6 +270,9 @@ std::optional<SavedBound> read_saved_bound(ByteReader& reader, std::uint32_t for
     if (const ByteView message = reader.read_sized_bytes(); !message.empty()) {
       BoundMessage decoded;
       reader.require_valid(TaggedDecoder::decode_message(message, decoded));
+      for (const SavedRound& round : decoded.rounds) {
+        reader.require_valid(std::ranges::all_of(round.exchanges, is_valid_exchange));
+      }
       saved = from_bound_message(std::move(decoded));
     }
   } else if (format_version >= 2) {
