@@ -105,6 +105,10 @@ class HonestBound::EstimatorPair final : public Estimator {
     return estimator_->restore_state(reader, context);
   }
 
+  bool restore_rate(Rate rate) override {
+    return call_both([rate](Estimator& estimator) { return estimator.restore_rate(rate); });
+  }
+
   EstimatorDiagnostics get_diagnostics(CounterTime now) const override {
     return estimator_->get_diagnostics(now);
   }

@@ -64,6 +64,16 @@ TEST(HonestBoundTest, HostWithoutLiarsKeepsItsOwnEstimator) {
   EXPECT_EQ(bound.observe_estimator(std::move(estimator), {}).get(), expected_address);
 }
 
+TEST(HonestBoundTest, HostWithLiarsResumesFromASavedRate) {
+  constexpr EstimatorSettings kSettings{.server_count = 6};
+  // The second estimator exists only at the later time.
+  for (const sim::ScenarioTime time : {sim::ScenarioTime{1s}, sim::ScenarioTime{6min}}) {
+    HonestBound bound(make_test_scenario(kTwoLiarsEvent), 0, time);
+    EXPECT_TRUE(bound.observe_estimator(make_feed_forward_estimator(kSettings), kSettings)
+                    ->restore_rate({40'000}));
+  }
+}
+
 /// A planted fault: the bound grows by a quarter while a server is a falseticker.
 class LiarSensitiveEstimator final : public Estimator {
  public:
