@@ -72,7 +72,18 @@ the 7,600 requests of a slice take about 0.7 core-seconds whatever its size. In 
 merge most of the rest.
 
 The run without a result did not recur in five runs of 400 million events on a loaded machine, which took 26 to 42 s each. The other two runs
-needed at least 26 s of their 50 for the merge alone, so it may only have been slow. Its cause is not established.
+needed at least 26 s of their 50 for the merge alone, so it may only have been slow, or have met the collapse below. Its cause is not established.
+
+## Overload
+
+On a cluster, 8 mergers with 4,000 sources took 85 s, against 25 s with `--source-timeout 20s`. Every source answered, but hundreds passed the
+fixed deadline. Their connections closed, and the new handshakes kept up the load. Now each answer renews the timeout while 8 or more sources are
+unfinished. Without that minimum, one slow source with many ranges could delay every slice by 20 timeouts.
+
+| Two mergers, 4,000 sources behind one nginx worker; one run each | Time | Connections |
+| --- | --- | --- |
+| Fixed deadline | No result in 100 s | 102,022 |
+| Renewed timeout | 37 s | 8,011 |
 
 ## Handshakes
 

@@ -129,20 +129,10 @@ Result<bool> WriterFollower::index_new_blocks(IndexUpdate& update) {
       CURLEW_RETURN_IF_ERROR(update.directory.scan_files());
     }
     const ListedFile* const next = find_file(update, position_.file_index + 1);
-    if (!update.directory.get_problems().empty() &&
-        (!file_ || next == nullptr || next->header.file_index != position_.file_index + 1)) {
-      return false;  // The missing file may only be unreadable.
+    if (needs_more_evidence(update, next)) {
+      return false;
     }
     if (next == nullptr) {
-      if (update.host_watermark_ns == kNoTimeNs && (!file_ || position_.is_in_gap) &&
-          position_.state != State::kDead) {
-        return false;  // The gap extends to the current time, which is unknown.
-      }
-      if (file_ && !uses_lock_ &&
-          update.host_watermark_ns <
-              add_saturating(position_.watermark_ns, kUnlockedWriterTimeoutNs)) {
-        return false;
-      }
       record_death(update);
       break;
     }
@@ -150,6 +140,23 @@ Result<bool> WriterFollower::index_new_blocks(IndexUpdate& update) {
   }
   file_.reset();
   return true;
+}
+
+bool WriterFollower::needs_more_evidence(const IndexUpdate& update, const ListedFile* next) const {
+  if (!update.directory.get_problems().empty() &&
+      (!file_ || next == nullptr || next->header.file_index != position_.file_index + 1)) {
+    return true;  // The missing file may only be unreadable.
+  }
+  if (next != nullptr) {
+    return false;
+  }
+  if (update.host_watermark_ns == kNoTimeNs && (!file_ || position_.is_in_gap) &&
+      position_.state != State::kDead) {
+    return true;  // The gap extends to the current time, which is unknown.
+  }
+  return file_ && !uses_lock_ &&
+         update.host_watermark_ns <
+             add_saturating(position_.watermark_ns, kUnlockedWriterTimeoutNs);
 }
 
 bool WriterFollower::raise_watermark(const IndexUpdate& update, const BlockHeader& header) {

@@ -55,6 +55,9 @@ class WriterFollower {
   /// Returns the writer's first file whose index is at least `file_index`, or null.
   [[nodiscard]] const ListedFile* find_file(const IndexUpdate& update,
                                             std::uint64_t file_index) const;
+  /// Returns whether the writer can neither continue with `next`, which may be null, nor count as
+  /// dead.
+  [[nodiscard]] bool needs_more_evidence(const IndexUpdate& update, const ListedFile* next) const;
   /// Returns false if the block's watermark is ahead of the host's time.
   bool raise_watermark(const IndexUpdate& update, const stamp_format::BlockHeader& header);
   void begin_next_file(IndexUpdate& update, const ListedFile& next);
