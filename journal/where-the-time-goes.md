@@ -27,3 +27,49 @@ Every interval held true time, and none of 93 billion stamps went backward. The 
 The bench judged a load at the daemon's first status, which a daemon also writes when its load has passed the timeout of 15 s and is still pending. That is the likely cause; the logs were not kept.
 
 So the bench mostly waited, or had a tail. The work must be spread before it is made cheaper. [The simulator](warmup-snapshots.md) has its own table.
+
+## Changes
+
+The CPU figures are of 1,000 hosts on 8 cores of one loaded machine, over 10 s of a run, with about 19,000 exchanges a second. They vary by about 10%.
+
+| Change | Gain by itself |
+| --- | --- |
+| Shards take hosts in turns | Each machine has the same mix of sites, and 137 of the 5,500 restarts instead of none or 1,000. Only the cluster shows this. |
+| A tally stores only the cells in use | Needed by the first, or each batch would hold 40,000 cells. A batch of consecutive hosts fell from 77 to 49 KB. |
+| The emulators wake on a common tick of up to 10 ms, which replaces the wait for a full bundle | The bench process went from 3.2 and 3.4 cores to 1.9. About 0.9 of that is not this change: the old code started eight stamping threads, because it ignored the CPU affinity. The tick gains about 0.4. |
+| Link-time optimization of the bench's daemon | The daemons went from 3.1 to 2.8 cores, in one run each. |
+| A load is judged once it has ended | No lost calibration in the second run |
+
+Not built: mapping the fault file would save the daemons about 7%, but its writers truncate it, which would raise `SIGBUS`.
+
+## The second table
+
+The same job with seed 7102, at 6fdc40b9. The machines got 275 to 1,260 hosts, by their speed in 90 s of the 4-hour warmup. That attempt was stopped too: with the same mix of hosts,
+the fastest machine had done 26% and the slowest 6%, because its physical host took 38% of its cores.
+
+**The run took 950 s against about 690 s, and was still invalid.**
+
+| Phase | Limit | Finished at: half, 90%, last (s) | Share of the cores up to the 90% | Why the last were last |
+| --- | --- | --- | --- | --- |
+| Warmup | 24 s | 25, 46, 58 | Computing 44%, stolen 8%, waiting for other shards 48% | Slower machines: those whose cores were stolen. |
+| Hand-over and scored run | 664 s; 46 cores | 722 on all | Computing 29%, kernel and sending 39%, stolen 11%, disk 1%, idle 19%. That is 219 cores. | |
+| One reply | No added delay | | | 3.3% were over 1 s late, against 24%, and the worst 113 s. Eight of the 40 shards passed the limit of 1%, and one server's machine lost 1.8% of its exchanges. Samples of single machines had up to 48% of their cores stolen. The latest restart was 1.3 s late, against 52 s. |
+| Merge check, and reading the score | About 5 s | 899, 931, 950 | Computing 6%, stolen 4%, waiting for the stores 90% | **Worse than before.** A single reader takes 67 s, of which it computes 22 s on arrays of 40,000 cells. One of the three stores was on the slowest machine. |
+
+| Share of the requests (%) | Live, 40,000 hosts | `simulate`, 8,000 hosts |
+| --- | --- | --- |
+| Within 50 us | 98.98 | 98.96 |
+| Bound within 100 us | 53.8 | 54.3 |
+| Bound within 50 us | 14.3 | 17.7 |
+| The same, refined | 24.8 | 27.1 |
+
+The last two miss the target of two points. The live hosts sent 3.21 requests a second to each server, against 3.49. Every promise held, and none of 93 billion stamps went backward.
+
+**The total CPU time did not fall:** what the tick saves, each shard now spends on emulators and bundles for all 20 servers instead of its own site's.
+
+## What stands in the way
+
+- **Wake-ups.** A daemon takes 147 us for an exchange, against 45 us for a bare process in a crowd of 1,000. It wakes 2.3 times for each, and its profile is flat:
+  the entries of `ppoll` and `clock_gettime` lead it, which suggests cold caches and page tables. With the emulators and servers, an exchange takes 218 us against 60.
+- **Stolen cores.** A shard cannot move a running daemon, so a machine that loses 40% of its cores for a minute makes the run invalid at a mean load of 80%. Weights from the warmup did not predict which would.
+- **The read of the score.** Each shard reads every batch with its own query, and decodes it into dense arrays. One query for each shard, decoded in place, should reach about 10 s. It was not built.
