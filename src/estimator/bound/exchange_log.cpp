@@ -41,8 +41,8 @@ bool ExchangeLog::has_declaration() const {
 void ExchangeLog::reset_server(std::size_t server_index) {
   open_resets[server_index] = true;
   const auto removed =
-      std::ranges::remove(exchanges.begin() + get_begin_index(rounds.size()), exchanges.end(),
-                          server_index, &LoggedExchange::get_server_index);
+      std::ranges::remove(exchanges.end() - std::ssize(get_exchanges(rounds.size())),
+                          exchanges.end(), server_index, &LoggedExchange::get_server_index);
   exchanges.erase(removed.begin(), removed.end());
 }
 

@@ -69,12 +69,16 @@ struct ExchangeLog {
     return round_index == 0 ? 0 : rounds[round_index - 1].end_index;
   }
 
+  [[nodiscard]] auto get_iterator(std::size_t exchange_index) const {
+    return exchanges.begin() + static_cast<std::ptrdiff_t>(exchange_index);
+  }
+
   /// Returns those of the rounds from `first_index` until just before `end_index`.
   [[nodiscard]] LoggedExchanges get_exchanges(std::size_t first_index,
                                               std::size_t end_index) const {
-    return {exchanges.begin() + get_begin_index(first_index),
-            end_index <= rounds.size() ? exchanges.begin() + get_begin_index(end_index)
-                                       : exchanges.end()};
+    return {
+        get_iterator(get_begin_index(first_index)),
+        end_index <= rounds.size() ? get_iterator(get_begin_index(end_index)) : exchanges.end()};
   }
 
   [[nodiscard]] LoggedExchanges get_exchanges(std::size_t round_index) const {

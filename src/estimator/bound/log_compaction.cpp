@@ -96,7 +96,7 @@ class RoundMerger {
     std::bitset<kMaxServerCount> reset_servers;
     candidates_ = {};
     std::size_t index = source_.get_begin_index(first_index);
-    auto logged = source_.exchanges.begin() + index;
+    auto logged = source_.get_iterator(index);
     for (const VoteRound& round :
          std::span(source_.rounds).subspan(first_index, last_index + 1 - first_index)) {
       reset_servers |= round.reset_servers;
@@ -129,7 +129,7 @@ class RoundMerger {
       hulls[server_index] = {LimitHull(storage), LimitHull(storage + count)};
       storage += 2 * count;
     }
-    auto logged = source_.exchanges.begin() + begin;
+    auto logged = source_.get_iterator(begin);
     for (std::size_t index = begin; index < end; ++index, ++logged) {
       const Candidates& candidates = candidates_[logged->get_server_index()];
       if (index < candidates.min_index || logged->get_counter_send() < min_send_) {
