@@ -7,6 +7,7 @@
 #include <random>
 
 #include "common/prefetch.h"
+#include "stream/uncertain_range.h"
 
 namespace curlew {
 namespace {
@@ -128,9 +129,8 @@ void MergeRound::place_cursors() {
       });
 }
 
-void MergeRound::sort_range(RangeSorter& sorter, std::size_t range) const {
-  sorter.sort_range(range == 0 ? min_time_ns_ : std::get<0>(last_keys_[range - 1]),
-                    last_keys_[range], mean_range_size_);
+void MergeRound::gather_range(RangeSorter& sorter, std::size_t range) const {
+  sorter.gather_range(get_min_time_ns(range), last_keys_[range], mean_range_size_);
 }
 
 std::vector<OverlapMarker::MarkedBatch> MergeRound::merge_in_parallel(const OverlapMarker& marker) {
@@ -138,7 +138,8 @@ std::vector<OverlapMarker::MarkedBatch> MergeRound::merge_in_parallel(const Over
   tbb::parallel_for(std::size_t{0}, task_count_, [&](std::size_t task) {
     RangeSorter& sorter = sorters_[task];
     for (std::size_t range = get_first_range(task); range < get_first_range(task + 1); ++range) {
-      for (sort_range(sorter, range); sorter.has_sorted_events();) {
+      gather_range(sorter, range);
+      for (sorter.sort_range(); sorter.has_sorted_events();) {
         task_batches[task].push_back(marker.mark_batch(sorter.take_batch(kParallelBatchSize)));
       }
     }
@@ -160,13 +161,35 @@ std::vector<OverlapMarker::MarkedBatch> MergeRound::merge_next_batches(
   }
   RangeSorter& sorter = sorters_[0];
   if (!sorter.has_sorted_events()) {
-    sort_range(sorter, next_range_++);
+    gather_range(sorter, next_range_++);
+    sorter.sort_range();
   }
   batches.push_back(marker.mark_batch(sorter.take_batch(kSerialBatchSize)));
   if (next_range_ == last_keys_.size() && !sorter.has_sorted_events()) {
     consume_events();
   }
   return batches;
+}
+
+std::optional<MergeRound::UncertainRange> MergeRound::take_uncertain_range(
+    const OverlapMarker& marker) {
+  RangeSorter& sorter = sorters_[0];
+  if (task_count_ > 1 || sorter.has_sorted_events() || marker.has_held_batches() ||
+      !marker.get_earlier_ends().reaches_time_twice(get_min_time_ns(next_range_))) {
+    return std::nullopt;
+  }
+  gather_range(sorter, next_range_++);
+  RangeEvents& range = sorter.get_range();
+  std::vector<StampedEvent> extreme_events = list_extreme_events(range, marker);
+  sorter.sort_range();
+  if (!is_range_uncertain(range, marker)) {
+    return std::nullopt;
+  }
+  sorter.skip_sorted_events();
+  if (next_range_ == last_keys_.size()) {
+    consume_events();
+  }
+  return UncertainRange{range, make_range_sample(range, std::move(extreme_events))};
 }
 
 void MergeRound::consume_events() {

@@ -24,6 +24,14 @@ class MergeRound {
   [[nodiscard]] std::vector<OverlapMarker::MarkedBatch> merge_next_batches(
       const OverlapMarker& marker);
 
+  struct UncertainRange {
+    RangeEvents& events;  ///< Valid until the next call.
+    EventBatch sample;    ///< For OverlapMarker::skip_uncertain_events().
+  };
+  /// Replaces merge_next_batches() on one thread, if a range is next whose events are all
+  /// uncertain.
+  [[nodiscard]] std::optional<UncertainRange> take_uncertain_range(const OverlapMarker& marker);
+
  private:
   void split_into_ranges(const EventKey& last_key);
   /// Gives each task's sorter the start of its first range.
@@ -31,7 +39,10 @@ class MergeRound {
   [[nodiscard]] std::size_t get_first_range(std::size_t task) const {
     return task * last_keys_.size() / task_count_;
   }
-  void sort_range(RangeSorter& sorter, std::size_t range) const;
+  [[nodiscard]] std::int64_t get_min_time_ns(std::size_t range) const {
+    return range == 0 ? min_time_ns_ : std::get<0>(last_keys_[range - 1]);
+  }
+  void gather_range(RangeSorter& sorter, std::size_t range) const;
   [[nodiscard]] std::vector<OverlapMarker::MarkedBatch> merge_in_parallel(
       const OverlapMarker& marker);
   void consume_events();

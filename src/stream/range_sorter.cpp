@@ -10,19 +10,7 @@ namespace curlew {
 namespace {
 
 /// Limits the room that the buffers need for one run.
-constexpr std::size_t kMaxRunCount = stamp_format::kMaxBlockEventCount;
-/// This many events are expanded at a time, in the first-level cache.
-constexpr std::size_t kExpandedCount = 256;
-constexpr std::size_t kBasePrefetchDistance = 16;
-
-// Below a key's prefix is either kUnpackedBit and an index into the unpacked events, or the index
-// of a RunBase, the uncertain flag, and a byte for each distance.
-constexpr SortKey kUnpackedBit = SortKey{1} << (kIndexBitCount - 1);
-constexpr unsigned kFlagShift = 16;
-constexpr unsigned kBaseShift = 17;
-constexpr std::size_t kMaxBaseCount = kUnpackedBit >> kBaseShift;
-/// The byte of both distances of a RunBase's first event.
-constexpr std::uint32_t kInitialOffset = 0x80;
+constexpr std::size_t kMaxRunSize = stamp_format::kMaxBlockEventCount;
 
 using stamp_format::PackedEvents;
 
@@ -35,7 +23,7 @@ struct KeyEncoder {
     const Word bytes = (word >> PackedEvents::kEarliestShift) - reference_distances;
     excess = bytes & 0xff00'ff00;
     key = common_bits + (word << kIndexBitCount) +
-          ((word & PackedEvents::kUncertainBit) >> (31 - kFlagShift)) +
+          ((word & PackedEvents::kUncertainBit) >> (31 - RangeEvents::kFlagShift)) +
           ((bytes | bytes >> 8) & 0xffff);
   }
 
@@ -74,7 +62,7 @@ struct KeyEncoder {
 void SourceCursor::load_run(const MergeSource& source, std::size_t max_end_index) {
   max_end_index = std::min(max_end_index, source.get_settled_count());
   run = end_index < max_end_index
-            ? source.get_run(end_index, std::min(max_end_index, end_index + kMaxRunCount))
+            ? source.get_run(end_index, std::min(max_end_index, end_index + kMaxRunSize))
             : EventRun{};
   end_index += run.get_count();
   is_last_run = end_index == max_end_index;
@@ -104,14 +92,15 @@ bool RangeSorter::gather_into_keys(SourceCursor& cursor, std::int64_t max_time_n
     return false;
   }
   const Stamp stamp = base.get_stamp(*first);
-  const std::uint64_t base_bits = bases_.size() << kBaseShift;
-  bases_.push_back({kHasIdWords ? event_ids_.size() : run.next_id, kHasIdWords ? 1 : run.id_step,
-                    static_cast<std::uint32_t>(stamp.time_ns - stamp.earliest_ns) - kInitialOffset,
-                    static_cast<std::uint32_t>(stamp.latest_ns - stamp.time_ns) - kInitialOffset,
-                    cursor.source_index, kHasIdWords});
-  const KeyEncoder encoder{
-      (*first >> PackedEvents::kEarliestShift) - (kInitialOffset << 16 | kInitialOffset),
-      ((base.time_ns - scale_.min_time_ns) << kIndexBitCount) + base_bits};
+  const std::uint64_t base_bits = range_.bases.size() << RangeEvents::kRunShift;
+  range_.bases.push_back(
+      {kHasIdWords ? range_.event_ids.size() : run.next_id, kHasIdWords ? 1 : run.id_step,
+       static_cast<std::uint32_t>(stamp.time_ns - stamp.earliest_ns) - RangeEvents::kInitialOffset,
+       static_cast<std::uint32_t>(stamp.latest_ns - stamp.time_ns) - RangeEvents::kInitialOffset,
+       cursor.source_index, kHasIdWords});
+  const KeyEncoder encoder{(*first >> PackedEvents::kEarliestShift) -
+                               (RangeEvents::kInitialOffset << 16 | RangeEvents::kInitialOffset),
+                           ((base.time_ns - scale_.min_time_ns) << kIndexBitCount) + base_bits};
   const std::uint64_t max_offset_ns = max_time_ns - base.time_ns;
   SortKey* const first_key = keys_.data() + gathered_count_;
   const std::size_t count =
@@ -126,17 +115,21 @@ bool RangeSorter::gather_into_keys(SourceCursor& cursor, std::int64_t max_time_n
       break;
     }
     if constexpr (kHasIdWords) {
-      event_ids_.push_back(words[1]);
+      range_.event_ids.push_back(words[1]);
     }
   }
   run.next_id += (key - first_key) * run.id_step;
   run.next = reinterpret_cast<const std::byte*>(words);
+  range_.spans.push_back({static_cast<std::uint32_t>(gathered_count_),
+                          static_cast<std::uint16_t>(key - first_key),
+                          static_cast<std::uint16_t>(key[-1])});
   gathered_count_ += key - first_key;
   return excess != 0;
 }
 
 void RangeSorter::add_unpacked_key(std::int64_t time_ns) {
-  keys_[gathered_count_++] = scale_.make_key(time_ns, kUnpackedBit | (unpacked_events_.size() - 1));
+  keys_[gathered_count_++] =
+      scale_.make_key(time_ns, RangeEvents::kUnpackedBit | (range_.unpacked_events.size() - 1));
 }
 
 void RangeSorter::unpack_run(SourceCursor& cursor, std::int64_t max_time_ns) {
@@ -145,7 +138,7 @@ void RangeSorter::unpack_run(SourceCursor& cursor, std::int64_t max_time_ns) {
     if (run.base.get_time_ns(*words) > max_time_ns) {
       break;
     }
-    StampedEvent& event = unpacked_events_.emplace_back();
+    StampedEvent& event = range_.unpacked_events.emplace_back();
     event.stamp = run.base.get_stamp(*words);
     event.payload = run.layout == EventRun::Layout::kPacked ? run.next_id : words[1];
     event.set_attribute_bits(
@@ -167,7 +160,7 @@ void RangeSorter::copy_unpacked_run(SourceCursor& cursor, std::int64_t max_time_
   for (; event != end && event->get_time_ns() <= max_time_ns; ++event) {
     const std::uint64_t attributes = event->get_attribute_bits();
     common_bits &= attributes;
-    StampedEvent& copy = unpacked_events_.emplace_back(*event);
+    StampedEvent& copy = range_.unpacked_events.emplace_back(*event);
     copy.payload = event->payload + text_shift;
     copy.set_attribute_bits(attributes | cursor.source_index);
     add_unpacked_key(event->get_time_ns());
@@ -181,14 +174,14 @@ void RangeSorter::copy_unpacked_run(SourceCursor& cursor, std::int64_t max_time_
 }
 
 void RangeSorter::gather_run(SourceCursor& cursor, std::int64_t max_time_ns) {
-  if (const std::size_t size = gathered_count_ + kMaxRunCount; size > keys_.size()) [[unlikely]] {
-    keys_.resize(size + kMaxRunCount);
+  if (const std::size_t size = gathered_count_ + kMaxRunSize; size > keys_.size()) [[unlikely]] {
+    keys_.resize(size + kMaxRunSize);
     scratch_keys_.resize(keys_.size());
   }
   const EventRun::Layout layout = cursor.run.layout;
   if (layout > EventRun::Layout::kPackedWithIds) {
     copy_unpacked_run(cursor, max_time_ns);
-  } else if (scale_.shift > 0 || bases_.size() + kMaxRunCount > kMaxBaseCount) {
+  } else if (scale_.shift > 0 || range_.bases.size() + kMaxRunSize > RangeEvents::kMaxRunCount) {
     unpack_run(cursor, max_time_ns);
   } else {
     while (layout == EventRun::Layout::kPacked ? gather_into_keys<false>(cursor, max_time_ns)
@@ -217,14 +210,15 @@ CURLEW_SIMD_CLONES [[gnu::flatten]] void RangeSorter::gather_events(std::size_t 
   }
 }
 
-void RangeSorter::sort_range(std::int64_t min_time_ns, const EventKey& last_key,
-                             std::size_t expected_count) {
+void RangeSorter::gather_range(std::int64_t min_time_ns, const EventKey& last_key,
+                               std::size_t expected_count) {
   constexpr std::size_t kMaxPrefetchCount = 64;
   const auto [last_ns, last_source_index, last_event_index] = last_key;
   gathered_count_ = 0;
-  bases_.clear();
-  event_ids_.clear();
-  unpacked_events_.clear();
+  range_.bases.clear();
+  range_.spans.clear();
+  range_.event_ids.clear();
+  range_.unpacked_events.clear();
   text_.reserve(last_text_size_ + last_text_size_ / 4);
   has_unsynchronized_events_ = false;
   scale_ = TimeScale(min_time_ns, last_ns, expected_count);
@@ -247,52 +241,14 @@ void RangeSorter::sort_range(std::int64_t min_time_ns, const EventKey& last_key,
   }
 
   last_text_size_ = text_.size();
-  sorted_keys_ = sort_keys(
-      std::span(keys_).first(gathered_count_), std::span(scratch_keys_).first(gathered_count_),
-      scale_, [this](std::uint32_t index) { return unpacked_events_[index].get_time_ns(); });
+  range_.keys = std::span(keys_).first(gathered_count_);
+  range_.min_time_ns = min_time_ns;
 }
 
-template <bool kIsUniform>
-void RangeSorter::expand_events(const SortKey* keys, std::span<StampedEvent> events,
-                                const StampedEvent* destination) {
-  RunBase* const bases = bases_.data();
-  const auto get_base_index = [](SortKey key) { return key >> kBaseShift & (kMaxBaseCount - 1); };
-  std::array<StampedEvent*, kExpandedCount> lookups;
-  std::size_t lookup_count = 0;
-  const std::uint64_t min_time_ns = scale_.min_time_ns;
-  for (StampedEvent& event : events) {
-    __builtin_prefetch(destination++, 1);
-    if constexpr (kIsUniform) {
-      __builtin_prefetch(bases + get_base_index(keys[kBasePrefetchDistance]), 1);
-    }
-    const SortKey key = *keys++;
-    if (!kIsUniform && (key & kUnpackedBit) != 0) {
-      event = unpacked_events_[get_event_index(key)];
-      continue;
-    }
-    RunBase& base = bases[get_base_index(key)];
-    const std::uint64_t time_ns = min_time_ns + (key >> kIndexBitCount);
-    const std::uint32_t earliest_distance_ns =
-        base.earliest_distance_ns + static_cast<std::uint8_t>(key);
-    const std::uint32_t latest_distance_ns =
-        base.latest_distance_ns + static_cast<std::uint8_t>(key >> 8);
-    const std::uint64_t next_id = std::exchange(base.next_id, base.next_id + base.id_step);
-    if constexpr (!kIsUniform) {
-      lookups[lookup_count] = &event;
-      lookup_count += base.has_id_words ? 1 : 0;
-    }
-    const std::uint64_t attributes = base.source_index | StampedEvent::kSynchronizedBit |
-                                     (key >> kFlagShift & 1) * StampedEvent::kUncertainBit;
-    event.payload = next_id;
-    event.stamp = {static_cast<std::int64_t>(time_ns),
-                   static_cast<std::int64_t>(time_ns - earliest_distance_ns),
-                   static_cast<std::int64_t>(time_ns + latest_distance_ns)};
-    event.set_attribute_bits(attributes);
-  }
-  // In a loop of their own, these cache misses overlap.
-  for (StampedEvent* const event : std::span(lookups).first(lookup_count)) {
-    event->payload = event_ids_[event->payload];
-  }
+void RangeSorter::sort_range() {
+  sorted_keys_ = range_.keys = sort_keys(
+      range_.keys, std::span(scratch_keys_).first(gathered_count_), scale_,
+      [this](std::uint32_t index) { return range_.unpacked_events[index].get_time_ns(); });
 }
 
 EventBatch RangeSorter::take_batch(std::size_t max_count) {
@@ -301,17 +257,11 @@ EventBatch RangeSorter::take_batch(std::size_t max_count) {
   EventBatch batch{.text = std::exchange(text_, {}),
                    .may_have_unsynchronized_events = has_unsynchronized_events_};
   batch.events.reserve(count);
-  std::array<StampedEvent, kExpandedCount> buffer;
+  std::array<StampedEvent, RangeEvents::kExpandedCount> buffer;
   while (batch.events.size() < count) {
     const auto events =
         std::span(buffer).first(std::min(buffer.size(), count - batch.events.size()));
-    const StampedEvent* const destination = batch.events.data() + batch.events.size();
-    if (unpacked_events_.empty() && event_ids_.empty() &&
-        sorted_keys_.size() >= events.size() + kBasePrefetchDistance) {
-      expand_events<true>(sorted_keys_.data(), events, destination);
-    } else {
-      expand_events<false>(sorted_keys_.data(), events, destination);
-    }
+    range_.expand_events(sorted_keys_, events, batch.events.data() + batch.events.size());
     batch.events.insert(batch.events.end(), events.begin(), events.end());
     sorted_keys_ = sorted_keys_.subspan(events.size());
   }

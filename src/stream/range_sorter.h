@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "stream/merge_source.h"
-#include "stream/time_sort.h"
+#include "stream/range_events.h"
 
 namespace curlew {
 
@@ -42,26 +42,19 @@ class RangeSorter {
   }
   [[nodiscard]] SourceCursor& get_cursor(std::size_t index) { return cursors_[index]; }
 
-  /// Sorts the next events, up to and including `last_key`, which is the key of one of them. None
+  /// Takes the next events, up to and including `last_key`, which is the key of one of them. None
   /// is before `min_time_ns`. `expected_count` only affects the speed.
-  void sort_range(std::int64_t min_time_ns, const EventKey& last_key, std::size_t expected_count);
+  void gather_range(std::int64_t min_time_ns, const EventKey& last_key, std::size_t expected_count);
+  void sort_range();
+  [[nodiscard]] RangeEvents& get_range() { return range_; }
 
   [[nodiscard]] bool has_sorted_events() const { return !sorted_keys_.empty(); }
   /// Returns the next `max_count` events of that range, or all of them if one has text.
   [[nodiscard]] EventBatch take_batch(std::size_t max_count);
+  /// For a caller that takes the events from get_range().
+  void skip_sorted_events() { sorted_keys_ = {}; }
 
  private:
-  /// What consecutive events of one source share. They leave in their order.
-  struct alignas(32) RunBase {
-    std::uint64_t next_id;  ///< With `has_id_words`, an index into `event_ids_`.
-    std::uint64_t id_step;
-    // A key has the distances less these, modulo 2^32.
-    std::uint32_t earliest_distance_ns;
-    std::uint32_t latest_distance_ns;
-    std::uint32_t source_index;
-    bool has_id_words;
-  };
-
   /// Takes the events with times up to `max_time_ns` from the cursors in [first_index, end_index).
   void gather_events(std::size_t first_index, std::size_t end_index, std::int64_t max_time_ns);
   // These do so for one run.
@@ -71,13 +64,8 @@ class RangeSorter {
   bool gather_into_keys(SourceCursor& cursor, std::int64_t max_time_ns);
   void unpack_run(SourceCursor& cursor, std::int64_t max_time_ns);
   void copy_unpacked_run(SourceCursor& cursor, std::int64_t max_time_ns);
-  /// For the last element of `unpacked_events_`.
+  /// For the last element of RangeEvents::unpacked_events.
   void add_unpacked_key(std::int64_t time_ns);
-  /// Prefetches `destination`, to which the caller copies `events`. `kIsUniform` requires that the
-  /// range has no unpacked event or identifier word, and kBasePrefetchDistance further keys.
-  template <bool kIsUniform>
-  void expand_events(const SortKey* keys, std::span<StampedEvent> events,
-                     const StampedEvent* destination);
 
   std::span<const MergeSource> sources_;
   std::vector<SourceCursor> cursors_;
@@ -86,9 +74,7 @@ class RangeSorter {
   std::vector<SortKey> keys_;
   std::vector<SortKey> scratch_keys_;
   std::size_t gathered_count_ = 0;
-  std::vector<RunBase> bases_;
-  std::vector<std::uint64_t> event_ids_;
-  std::vector<StampedEvent> unpacked_events_;
+  RangeEvents range_;
   std::string text_;
   std::size_t last_text_size_ = 0;
   bool has_unsynchronized_events_ = false;

@@ -84,8 +84,11 @@ void raise_distances(SliceTotals& totals, const auto& other) {
 }
 
 Result<> write_all_events(StampMerger& merger, SliceWriter& writer) {
+  const StampMerger::RangeConsumer write_range = [&](RangeEvents& range) {
+    return writer.write_uncertain_range(range);
+  };
   while (true) {
-    CURLEW_ASSIGN_OR_RETURN(const auto batch, merger.read_batch());
+    CURLEW_ASSIGN_OR_RETURN(const auto batch, merger.read_batch(write_range));
     if (!batch) {
       return {};
     }

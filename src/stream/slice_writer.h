@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "stream/range_events.h"
 #include "stream/slice_format.h"
 
 namespace curlew {
@@ -15,12 +16,18 @@ class SliceWriter {
   /// `events` continue the time order, and have indices below `file_count` and no text.
   [[nodiscard]] Result<> write_events(std::span<const StampedEvent> events);
 
+  /// As write_events() for the events of `range`, whose keys are sorted, with all set to uncertain.
+  /// It expands only those that the previous key of their run does not predict.
+  [[nodiscard]] Result<> write_uncertain_range(RangeEvents& range);
+
   /// Sets the event counts in `directory`, writes it, and returns the file's size.
   [[nodiscard]] Result<std::uint64_t> finish_file(SliceDirectory& directory);
 
  private:
-  /// `events` fit in the current chunk.
-  void append_to_chunk(std::span<const StampedEvent> events);
+  /// Accounts for `event_count` further rows of the chunk, and finishes what they fill.
+  Result<> commit_rows(std::size_t event_count, std::int64_t first_ns, std::int64_t last_ns);
+  /// Stores the next rows for at most RangeEvents::kExpandedCount `keys`.
+  void store_key_rows(RangeEvents& range, std::span<const SortKey> keys);
   void finish_chunk();
   Result<> finish_segment();
   /// Writes the file's header before its first bytes.
@@ -31,6 +38,7 @@ class SliceWriter {
   SliceTotals totals_;
   std::vector<slice_format::FileState> files_;
   std::vector<slice_format::Segment> segments_;
+  std::vector<std::uint64_t> run_states_;  ///< For each run of the current range.
   slice_format::Segment segment_;
   Bytes segment_bytes_;
   std::unique_ptr<slice_format::ChunkColumns> columns_;

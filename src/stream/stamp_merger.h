@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -22,6 +23,8 @@ namespace curlew {
 /// file. An input with a defect contributes the events before the defect: check list_errors().
 class StampMerger {
  public:
+  using RangeConsumer = std::function<Result<>(RangeEvents& range)>;
+
   [[nodiscard]] static Result<StampMerger> open_files(std::span<const std::string> paths,
                                                       const MergeOptions& options = {});
 
@@ -35,7 +38,12 @@ class StampMerger {
 
   /// Returns the next events, or std::nullopt at the end. Fails if an interval wider than
   /// `options.max_bound` overlaps an event that was already returned as certain.
-  [[nodiscard]] Result<std::optional<EventBatch>> read_batch();
+  ///
+  /// It may first pass any number of ranges to `consume_range`, if that is given. Their events,
+  /// which precede the result, are all uncertain whatever their flags say. That needs inputs
+  /// without text.
+  [[nodiscard]] Result<std::optional<EventBatch>> read_batch(
+      const RangeConsumer& consume_range = {});
 
   /// Decodes the first events of each input, and returns the latest time among them. Precedes
   /// read_batch().
@@ -62,7 +70,7 @@ class StampMerger {
               const MergeOptions& options);
 
   Result<> start_round();
-  Result<> merge_next_batches();
+  Result<> merge_next_batches(const RangeConsumer& consume_range);
   [[nodiscard]] Result<> check_consistency() const;
 
   std::size_t buffer_byte_count_;
