@@ -23,7 +23,8 @@ std::uint64_t make_low_mask(unsigned width) {
 }
 
 /// Returns the width that takes the fewest bits for a sample of the values.
-unsigned choose_width(const ColumnValues& column, std::size_t count, unsigned max_width) {
+CURLEW_SIMD_CLONES unsigned choose_width(const ColumnValues& column, std::size_t count,
+                                         unsigned max_width) {
   constexpr std::size_t kStride = 17;
   constexpr unsigned kExceptionBitCount =
       24;  // Its index, and a charge for the time that it takes.
