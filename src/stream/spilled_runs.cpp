@@ -100,6 +100,12 @@ Result<> SpilledRuns::append_events(const Run& run, std::span<const StoredEvent>
 
 Result<> SpilledRuns::take_events(std::int64_t max_time_ns, std::size_t byte_count,
                                   EventBatch& batch) {
+  if (!has_event_until(max_time_ns)) {
+    return {};
+  }
+  // A call visits every run, so fewer events would make the whole sort quadratic.
+  constexpr std::size_t kMinByteCountPerRun = 4 * sizeof(StampedEvent);
+  byte_count = std::max(byte_count, runs_.size() * kMinByteCountPerRun);
   CURLEW_ASSIGN_OR_RETURN(const auto selected, select_events(max_time_ns, byte_count));
   std::optional<std::int64_t> earliest_ns;
   for (std::size_t index = 0; index < runs_.size(); ++index) {

@@ -22,7 +22,7 @@ class SpilledRuns {
   [[nodiscard]] Result<> add_run(std::span<const StampedEvent> events, const EventBatch& batch);
 
   /// Removes the earliest events, about `byte_count` bytes of them, with times up to `max_time_ns`.
-  /// Appends them to `batch`, which stays sorted.
+  /// Appends them to `batch`, which stays sorted. With many runs, it takes at least 4 for each.
   [[nodiscard]] Result<> take_events(std::int64_t max_time_ns, std::size_t byte_count,
                                      EventBatch& batch);
 
