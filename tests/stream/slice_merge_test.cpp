@@ -294,6 +294,48 @@ TEST_P(LargeSliceTest, EqualsStableSort) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, LargeSliceTest, testing::Range(0, 17));
 
+class DenseSliceTest : public SliceMergeTest {};
+
+// One thread encodes an uncertain range from its keys, and several threads mark every event.
+TEST_P(DenseSliceTest, DoesNotDependOnThreadCount) {
+  SliceRequest request{.from_ns = kSliceOriginNs, .to_ns = TimeSlice::kMaxNs};
+  files.assign(3 + draw_below(40), {});
+  // The first seed crosses the end of a segment.
+  const std::size_t event_count = (GetParam() == 0 ? 1'100'000 : 100'000) / files.size();
+  const std::int64_t bound_ns = std::int64_t{200} << draw_below(8);
+  for (std::uint32_t index = 0; index < files.size(); ++index) {
+    const std::uint64_t id_step = std::array{1, 1, 1, 0, 16'383, 16'384, 2}[draw_below(7)];
+    const std::int64_t max_drift_ns = std::array{0, 1, 40}[draw_below(3)];
+    std::vector<RecordedEvent> events(event_count);
+    std::int64_t time_ns = kSliceOriginNs;
+    std::int64_t distance_ns = bound_ns + draw_below(bound_ns);
+    for (std::uint64_t event_id = 0; RecordedEvent & event : events) {
+      // In every other period only file 0 has events, so those far from its ends are certain.
+      constexpr std::int64_t kPeriodNs = 100'000;
+      time_ns += draw_below(2 * std::ssize(files));
+      time_ns += GetParam() % 2 == 1 && index > 0 ? time_ns / kPeriodNs % 2 * kPeriodNs : 0;
+      distance_ns = std::abs(distance_ns + draw_below(2 * max_drift_ns + 1) - max_drift_ns);
+      event = {{time_ns, time_ns - distance_ns, time_ns + distance_ns + draw_below(2)},
+               event_id += id_step == 2 ? random() : id_step,
+               draw_below(20'000) == 0 ? EventKind::kWideInterval : EventKind::kSynchronized};
+    }
+    const stamp_format::FileHeader header{.writer_id = index,
+                                          .boot_id = {static_cast<std::uint8_t>(1 + index / 2)}};
+    stamp_format::FileEncoder encoder(header);
+    append_events(encoder, events, 500 + draw_below(3000), 77U);
+    const std::string& bytes = files[index].bytes = take_text(encoder);
+    request.inputs.push_back({.header = seal_file_header(header),
+                              .last_header = {.totals = encoder.get_totals()},
+                              .ranges = {{sizeof header, bytes.size()}},
+                              .read_range = make_range_reader(bytes)});
+  }
+  const std::string bytes = merge_to_bytes(request);
+  request.thread_count = 4;
+  EXPECT_TRUE(merge_to_bytes(request) == bytes);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, DenseSliceTest, testing::Range(0, 24));
+
 TEST(SliceRequestTest, MergesNoInputs) {
   std::string bytes;
   ASSERT_TRUE(merge_slice({.from_ns = 1, .to_ns = 2}, make_appender(bytes)));
