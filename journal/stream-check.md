@@ -13,6 +13,7 @@ Reading the code gave the directed cases of `tests/system/test_stream_changes.py
 | A lost host blocked readers forever, even after its removal | Reading | Its state stayed "missing" | Complete outside its lifetime, and a gap once it is unlisted |
 | `--accept-gaps` waited for a file that was moved too early | Reading | A 404 counted as a temporary failure | A gap, which is still retried |
 | A reader silently ignored all later revisions of a slice | Seed 125 | The host's disk and the slice's only copy were lost, so no revision included the one that it had | It reports each on standard error |
+| Readers waited minutes for an old sealed slice while later ones were revised | A run on several machines | Its owner had restarted, so only a check could find it. Checks waited for all revisions, and began at the newest slice whenever they were queued again. | One check runs beside the revisions, and every second one continues a sweep |
 
 Options that were rejected:
 
@@ -23,7 +24,7 @@ Options that were rejected:
 - Making `uncertain` agree when a file loses its clock identifier. It would revise every slice of the file, whose other sources may be deleted, to
   replace correct flags by weaker ones. The manual states the difference, and a test asserts it.
 
-The check's own errors: it removed a merger's directory before copying it, and left the writers' hidden marks on a host's "empty" disk (seed 149).
+The check's own errors: it removed a merger's directory before copying it, and left the writers' hidden marks on a host's "empty" disk (seeds 149, 160, 162, 166 and 167).
 
 A slice of 20 million events from one host, with `--max-memory-mib 32`, took 58 MB with equal times and 60 MB with bounds of 3 s. In 2,000 files it took
 292 MB, because each busy file has buffers outside the limit. In random order it took 21 s with the default memory and over 90 s with 32 MiB, of which

@@ -225,15 +225,29 @@ std::uint32_t SliceScheduler::get_rank(std::int64_t slice_index) const {
   }
 }
 
+// A recent slice is the most likely to need its check. Every second turn continues a descending
+// sweep instead, which reaches the old ones however often all slices are queued again.
+std::int64_t SliceScheduler::choose_checked_slice() {
+  const auto& ranges = get_queue(JobKind::kCheck).get_ranges();
+  const std::int64_t newest_slice = ranges.rbegin()->second - 1;
+  is_sweep_turn_ = !is_sweep_turn_;
+  if (!is_sweep_turn_) {
+    return newest_slice;
+  }
+  const auto next = ranges.lower_bound(swept_slice_);
+  swept_slice_ =
+      next == ranges.begin() ? newest_slice : std::min(std::prev(next)->second, swept_slice_) - 1;
+  return swept_slice_;
+}
+
 std::optional<std::int64_t> SliceScheduler::take_slice(JobKind kind) {
   SliceSet& queue = get_queue(kind);
   queue.erase_range({0, status_.first_slice});
   std::vector<std::int64_t> running_slices;
   std::optional<std::int64_t> taken_slice;
   while (!taken_slice && !queue.is_empty()) {
-    // A recent slice is the most likely to need its check.
-    const std::int64_t slice = kind == JobKind::kCheck ? queue.get_ranges().rbegin()->second - 1
-                                                       : queue.get_ranges().begin()->first;
+    const std::int64_t slice =
+        kind == JobKind::kCheck ? choose_checked_slice() : queue.get_ranges().begin()->first;
     queue.erase_range({slice, slice + 1});
     const std::uint32_t rank = get_rank(slice);
     if (running_jobs_.contains(slice)) {
@@ -253,11 +267,12 @@ std::optional<std::int64_t> SliceScheduler::take_slice(JobKind kind) {
 
 std::optional<SliceJob> SliceScheduler::start_job() {
   const std::size_t background_count = running_jobs_.size() - count_running_jobs(JobKind::kNew);
-  for (const JobKind kind : {JobKind::kNew, JobKind::kRevision, JobKind::kCheck}) {
-    // Checks can last long and have no deadline, so they take one core at most.
+  for (const JobKind kind : {JobKind::kNew, JobKind::kCheck, JobKind::kRevision}) {
+    // Checks can last long, so they take one core at most. They must not wait for the revisions to
+    // end, because after a restart only a check finds the sealed slice for which readers wait.
     if ((kind != JobKind::kNew && background_count >= options_.max_background_job_count) ||
         (kind == JobKind::kCheck && count_running_jobs(kind) != 0)) {
-      break;
+      continue;
     }
     const std::optional<std::int64_t> slice = take_slice(kind);
     if (!slice) {

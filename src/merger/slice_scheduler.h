@@ -101,6 +101,8 @@ class SliceScheduler {
   /// Returns the number of available mergers that precede this one for the slice.
   [[nodiscard]] std::uint32_t get_rank(std::int64_t slice_index) const;
   [[nodiscard]] std::optional<std::int64_t> take_slice(JobKind kind);
+  /// Requires a queued check.
+  [[nodiscard]] std::int64_t choose_checked_slice();
   void begin_run();
   void update_availability();
   void release_waiting_slices(SourceProgress& source, std::int64_t now_ns);
@@ -114,6 +116,8 @@ class SliceScheduler {
   std::map<std::int64_t, JobKind> running_jobs_;
   std::int64_t start_slice_ = 0;   ///< The first slice that was new in this run.
   std::int64_t released_end_ = 0;  ///< The slices from here on are not yet due.
+  std::int64_t swept_slice_ = kStreamLimit;
+  bool is_sweep_turn_ = true;
   std::optional<std::int64_t> now_ns_;
   /// Of any source. It keeps a wrong system clock from expiring slices, or sealing future ones.
   std::int64_t max_watermark_ns_;

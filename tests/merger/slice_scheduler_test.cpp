@@ -68,6 +68,30 @@ TEST_F(SliceSchedulerTest, TakesAnEqualShareOfAPeerThatIsDeadStalledCutOffOrMisc
   }
 }
 
+TEST(SliceSchedulerFairnessTest, RestartedMergerChecksEverySliceDespiteEndlessRevisionsAndChecks) {
+  constexpr std::int64_t kSliceCount = 50;
+  SliceScheduler scheduler({.grid = {10},
+                            .slices = {0, kSliceCount},
+                            .max_background_job_count = 2,
+                            .resumed_slice = kSliceCount},
+                           2);
+  scheduler.advance_time(1000);
+  std::set<std::int64_t> slices;
+  for (std::uint64_t round = 1; round <= 2 * kSliceCount; ++round) {
+    const SourceListing late{.version = {1, round}, .late_changes = {{round, {400, 500}}}};
+    const SourceListing replaced{.version = {.index_id = round}};
+    scheduler.observe_source(0, &late);
+    scheduler.observe_source(1, &replaced);
+    for (const auto& job : {scheduler.start_job(), scheduler.start_job()}) {
+      if (job) {
+        slices.insert(job->slice_index);
+        scheduler.finish_job(*job, {});
+      }
+    }
+  }
+  EXPECT_EQ(std::ssize(slices), kSliceCount);
+}
+
 TEST(SliceSchedulerClockTest, WrongSystemClockNeitherExpiresSlicesNorSealsFutureOnes) {
   SliceScheduler scheduler(
       {.grid = kGrid, .slices = {kFirstSlice, kStreamLimit}, .retention_ns = 10 * kGrid.length_ns},
