@@ -139,7 +139,7 @@ void BackgroundHosts::send_request(std::size_t index, ScenarioTime time, const F
                                   .receive_time = exchange.counter_receive,
                                   .residence_time = residence_time,
                                   .follows_loss = follows_loss,
-                                  .is_load_suspected = host.load_estimator.is_load_suspected()});
+                                  .server_load = host.load_estimator.get_load()});
 }
 
 double BackgroundHosts::draw_demand() {

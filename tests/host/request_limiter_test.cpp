@@ -19,8 +19,8 @@ class RequestLimiterTest : public testing::Test {
   /// Sends the next request as early as the limit and the demand permit.
   void add_reply(Duration round_trip, bool follows_loss = false) {
     now += round_to_duration(1e9 / std::min(get_rate(), demand));
-    limiter.record_reply({now, now + round_trip, residence_time, follows_loss, is_load_suspected},
-                         demand, 1s);
+    limiter.record_reply({now, now + round_trip, residence_time, follows_loss, server_load}, demand,
+                         1s);
   }
 
   void add_replies(int count, Duration round_trip) {
@@ -46,7 +46,7 @@ class RequestLimiterTest : public testing::Test {
   RequestLimiter limiter;
   CounterTime now{1h};
   double demand = 1;
-  bool is_load_suspected = true;
+  ServerLoad server_load = ServerLoad::kBusy;
   Duration residence_time = 5us;
   std::mt19937 random_engine{1};
 };
@@ -86,7 +86,7 @@ TEST_F(RequestLimiterTest, RandomRepliesKeepTheInvariant) {
 }
 
 TEST_F(RequestLimiterTest, RateStaysAboveARandomDemandWithoutEvidenceOfLoad) {
-  is_load_suspected = false;
+  server_load = ServerLoad::kUnknown;
   for (int index = 0; index < 10'000; ++index) {
     demand = static_cast<double>(1 + random_engine() % 100);
     add_reply(100us + Duration{random_engine() % 900'000}, random_engine() % 5 == 0);
@@ -95,15 +95,28 @@ TEST_F(RequestLimiterTest, RateStaysAboveARandomDemandWithoutEvidenceOfLoad) {
 }
 
 TEST_F(RequestLimiterTest, ShortDetourCostsNothingWithoutEvidenceOfLoad) {
-  is_load_suspected = false;
+  server_load = ServerLoad::kUnknown;
   demand = 8;
   add_replies(20, 100us);
   add_replies(20, 4ms);
   EXPECT_EQ(get_rate(), 10);
 }
 
+TEST_F(RequestLimiterTest, PromptRepliesOfAnIdleServerRestoreOnlyTheRegularRate) {
+  server_load = ServerLoad::kIdle;
+  residence_time = 50us;
+  add_replies(10, 100us);
+  for (Duration round_trip = 100ms; get_rate() > 1 / 32.0; round_trip += 1s) {
+    add_reply(round_trip);
+  }
+  add_replies(2, 20ms);
+  EXPECT_LT(get_rate(), 0.04);
+  add_replies(12, 100us);
+  EXPECT_EQ(get_rate(), 1);
+}
+
 TEST_F(RequestLimiterTest, HalvingIsEvidenceOfLoadForALimitedTime) {
-  is_load_suspected = false;
+  server_load = ServerLoad::kUnknown;
   add_replies(10, 100us);
   add_reply(20ms);
   demand = 10'000;

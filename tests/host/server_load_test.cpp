@@ -84,7 +84,7 @@ TEST_P(FastServerLoadTest, MostHostsSuspectLoadOnlyIfThereIsAny) {
     for (int host_index = 0; host_index < 200; ++host_index) {
       estimator = {};
       EXPECT_GE(add_exchanges(800, load), 8);
-      count += estimator.is_load_suspected() ? 1 : 0;
+      count += estimator.get_load() == ServerLoad::kBusy ? 1 : 0;
     }
     return count;
   };

@@ -126,6 +126,15 @@ TEST(LoadSheddingTest, FleetThatStartsInOverloadAnswersAndDrainsTheQueues) {
   }
 }
 
+TEST(LoadSheddingTest, RegularPollsResumeSoonAfterALongQueueInTheNetwork) {
+  const Score score = score_simulation(
+      make_test_scenario("{at = '10m', duration = '3m', kind = 'congestion', utilization = 0.7, "
+                         "queue_mean = '300ms'}",
+                         "duration = '18m'\nwarmup = '15m'"));
+  // At 5% for each reply, the rate would be 0.67.
+  EXPECT_GT(score.requests_per_path_second.value(), 0.8);
+}
+
 TEST(LoadSheddingTest, NetworkFaultsAndLiarsDoNotStarveAHost) {
   for (const auto& [events, min_rate] : std::vector<std::pair<std::string_view, double>>{
            {"{at = '1m', kind = 'route_change', forward = '200ms'}", 0.95},

@@ -85,7 +85,7 @@ bool PathPoller::record_reply(std::uint64_t request_index, std::optional<Counter
                          .receive_time = receive_time,
                          .residence_time = residence_time_,
                          .follows_loss = request_index > last_answered_index_ + 1,
-                         .is_load_suspected = load_estimator_.is_load_suspected()},
+                         .server_load = load_estimator_.get_load()},
                         rate_controller_.get_request_count(), poll_interval);
   last_answered_index_ = std::max(last_answered_index_, request_index);
   if (request_index != last_request_index_) {

@@ -26,8 +26,8 @@ constexpr double kGrowthThresholdS = 5e-3;
 constexpr double kMinGrowthThresholdS = 1e-3;
 /// Requests that are closer leave time to wait for a second late reply.
 constexpr double kMaxConfirmationGapS = 0.3;
-/// A later reply ends a burst.
-constexpr double kMaxBurstDelayS = 5e-3;
+/// A later reply met a queue, so it ends a burst.
+constexpr double kMaxPromptDelayS = 5e-3;
 /// A constant round trip may be that of a long route, up to this value.
 constexpr double kMaxRouteDelayS = 0.5;
 
@@ -112,7 +112,8 @@ void RequestLimiter::update_rate(const ReplyTiming& reply, double demand, Durati
     halving_time_.reset();
     last_halving_time_ = hold_end_time_ = pause_end_time_ = CounterTime::min();
   }
-  const bool has_load_evidence = overloaded_reply_count_ > 0 || reply.is_load_suspected;
+  const bool has_load_evidence =
+      overloaded_reply_count_ > 0 || reply.server_load == ServerLoad::kBusy;
   // A queue that the server reports is not the network's jitter, and its buffer may be short.
   const double growth = measure_delay_growth(delay_s, gap_s) /
                         (is_queue_reported ? kMinGrowthThresholdS
@@ -131,13 +132,16 @@ void RequestLimiter::update_rate(const ReplyTiming& reply, double demand, Durati
     }
     return;
   }
-  if (delay_s < kMaxBurstDelayS) {
+  if (delay_s < kMaxPromptDelayS) {
     pause_end_time_ = CounterTime::min();
   }
   const double interval_share = select_min(gap_s / to_seconds(poll_interval), 1.0);
   const double old_rate = limit_.rate;
   limit_.rate = select_max(kHeadroom * demand, old_rate * (1 - kIdleDecay * interval_share));
-  if (reply.receive_time < hold_end_time_) [[unlikely]] {
+  if (old_rate < 1 && reply.server_load == ServerLoad::kIdle && delay_s < kMaxPromptDelayS &&
+      !is_queue_reported) [[unlikely]] {
+    limit_.rate = std::min(old_rate * (1 + kIdleRateIncrease), 1.0);
+  } else if (reply.receive_time < hold_end_time_) [[unlikely]] {
     limit_.rate = std::min(limit_.rate, old_rate);
   } else if (has_load_evidence) {
     overloaded_reply_count_ = std::max(overloaded_reply_count_ - 1, 0);

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "host/polling/request_gate.h"
+#include "host/polling/server_load.h"
 
 namespace curlew {
 
@@ -17,8 +18,7 @@ struct ReplyTiming {
   Duration residence_time{};
   /// Whether the request before it got no reply.
   bool follows_loss = false;
-  /// The result of ServerLoadEstimator::is_load_suspected().
-  bool is_load_suspected = false;
+  ServerLoad server_load = ServerLoad::kUnknown;
 };
 
 /// Keeps the clients of one server below its capacity. See journal/load-shedding.md.
@@ -30,10 +30,13 @@ struct ReplyTiming {
 /// An overload shows as a round trip clearly above each of the last nine, as an unlimited queue
 /// gives, or as a queue that the server reports after a lost request, as a full buffer gives. So a
 /// constant delay of any size, loss by itself and the replies of other servers never halve the
-/// rate. The evidence of load is a recent halving, or ReplyTiming::is_load_suspected.
+/// rate. The evidence of load is a recent halving, or ServerLoad::kBusy. With
+/// ServerLoad::kIdle the halving was probably due to the network, so each prompt reply raises a
+/// rate of under 1 by kIdleRateIncrease.
 class RequestLimiter {
  public:
   static constexpr double kRateIncrease = 0.05;
+  static constexpr double kIdleRateIncrease = 0.5;
   /// The rate rises to this multiple of the demand, and returns to it.
   static constexpr double kHeadroom = 1.25;
   /// A halving is evidence of load for this many replies after its hold.

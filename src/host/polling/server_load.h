@@ -1,10 +1,18 @@
 #pragma once
 
+#include <cstdint>
 #include <limits>
 
 #include "estimator/exchange.h"
 
 namespace curlew {
+
+/// What a path's samples show of a server's load, whatever its service time.
+enum class ServerLoad : std::uint8_t {
+  kUnknown,
+  kIdle,  ///< Many samples show a load of under about 0.2.
+  kBusy,  ///< At least a few samples suggest more.
+};
 
 /// Estimates how much faster all clients of one server could poll without saturating it.
 ///
@@ -22,11 +30,15 @@ class ServerLoadEstimator {
   /// Returns the highest safe number of polls per poll interval, at least 1.
   [[nodiscard]] int get_max_poll_count() const;
 
-  /// Returns whether the samples so far suggest a load of over about 0.2. Unlike
-  /// get_max_poll_count(), this needs few samples and applies to a server of any speed.
-  [[nodiscard]] bool is_load_suspected() const;
+  [[nodiscard]] ServerLoad get_load() const {
+    if (is_load_suspected()) {
+      return ServerLoad::kBusy;
+    }
+    return is_measured_ ? ServerLoad::kIdle : ServerLoad::kUnknown;
+  }
 
  private:
+  [[nodiscard]] bool is_load_suspected() const;
   void update_late_share(double round_trip_ns);
   void update_measured_limit();
   void update_assumed_limit();
