@@ -13,7 +13,7 @@ Reading the code gave the directed cases of `tests/system/test_stream_changes.py
 | A lost host blocked readers forever, even after its removal | Reading | Its state stayed "missing" | Complete outside its lifetime, and a gap once it is unlisted |
 | `--accept-gaps` waited for a file that was moved too early | Reading | A 404 counted as a temporary failure | A gap, which is still retried |
 | A reader silently ignored all later revisions of a slice | Seed 125 | The host's disk and the slice's only copy were lost, so no revision included the one that it had | It reports each on standard error |
-| Readers waited minutes for an old sealed slice while later ones were revised | A run on several machines | Its owner had restarted, so only a check could find it. Checks waited for all revisions, and began at the newest slice whenever they were queued again. | One check runs beside the revisions, and every second one continues a sweep |
+| After a restart, an old sealed slice could wait for as long as later ones were revised | Reading | Only a check finds it. Checks waited for all revisions, and began at the newest slice whenever they were queued again. | One check runs beside the revisions, and every second one continues a sweep |
 
 Options that were rejected:
 
