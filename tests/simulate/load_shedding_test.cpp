@@ -131,8 +131,9 @@ TEST(LoadSheddingTest, RegularPollsResumeSoonAfterALongQueueInTheNetwork) {
       make_test_scenario("{at = '10m', duration = '3m', kind = 'congestion', utilization = 0.7, "
                          "queue_mean = '300ms'}",
                          "duration = '18m'\nwarmup = '15m'"));
-  // At 5% for each reply, the rate would be 0.67.
-  EXPECT_GT(score.requests_per_path_second.value(), 0.8);
+  for (const QueueSummary& queue : score.server_queues) {
+    EXPECT_GT(static_cast<double>(queue.request_count) / 8 / 180, 0.95);
+  }
 }
 
 TEST(LoadSheddingTest, NetworkFaultsAndLiarsDoNotStarveAHost) {
