@@ -1,6 +1,6 @@
 # Faster polls of 100,000 hosts overload 5 us servers
 
-**Status:** fixed by [load shedding](load-shedding.md).
+**Status:** the long waits are fixed by [load shedding](load-shedding.md). The queue swell remains an expected failure.
 
 In congestion the hosts raised their rates together, and requests waited for over a second before they backed off. No answer
 was wrong. The load estimate exempted servers with a service time of up to 6 us, because 2 us of jitter hides their queue.

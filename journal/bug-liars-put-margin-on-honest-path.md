@@ -7,7 +7,7 @@
 - **Cause,** in those three: the host gives an honest path a shift margin that an estimator without the liars' exchanges does not give it. The detection of a shift uses the voted rate limits, which
   every server affects. The other eight exceed the rule only between updates, by little, and their cause is not established.
 - **Possible fix,** not tried: detect a server's shifts with the rate limits of its own exchanges.
-- **In the short swarm,** scenario 27 has shown it since [load shedding](load-shedding.md) changed the polls: a margin of 306 us against 51 us, on 6 of 1,571 answers of one host.
-  `ShortSwarmBreaksNoPromise` tolerates that failure in that scenario.
+- **In the short swarm,** scenario 27 showed it with the polls of 2b80d73d: a margin of 306 us against 51 us, on 6 of 1,571 answers of one host.
+  It passes with today's polls, but the cause remains.
 - **Test.** The first scenario is in `scenarios/regressions`. Any change of the polls moves the remaining symptom to another seed, so
   `LiarWidthTest.LiarsRevealASwapOfAnHonestPathAndWidenTheBoundByAtMostItsSize` scripts it: a swap of 80 to 220 us after a gap of 8 s, which only the liars' narrower drift limits reveal.

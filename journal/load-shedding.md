@@ -1,6 +1,7 @@
 # Load shedding
 
-Closes [bug-fast-server-overload](bug-fast-server-overload.md). Opens [bug-probing-overloads-busy-servers](bug-probing-overloads-busy-servers.md).
+Closes [bug-fast-server-overload](bug-fast-server-overload.md) and [bug-probing-overloads-busy-servers](bug-probing-overloads-busy-servers.md).
+The sections up to [the revision](#revision-evidence-of-load) describe the first version, 2b80d73d.
 
 ## Problem
 
@@ -86,3 +87,36 @@ What else failed:
 
 Cutting the rate to one request in twice the observed delay survived the load of 8, with a first answer after 123 s. It was left out,
 because one stale reply after a paused machine would cost that server minutes of samples. Keeping the nonce of the oldest unanswered request is untried.
+
+## Revision: evidence of load
+
+The first version weakened seven tests, because it treated every fleet as one of 100,000 hosts. No rule that only reacts to an overload can meet those tests: a server at a load of 2/3 must get
+no extra poll at all, and an idle one must get eight within 14 s. Only a passive measurement tells them apart. So `ServerLoadEstimator` and the limit of `PollRateController` are back,
+with their exemptions, and the goal of one rule in their place is missed. The exemptions now cost milliseconds, not seconds, because the limiter is behind them.
+
+The limiter rises slowly only with evidence of load: a halving within 256 replies, or forward delays that match under 0.8 times as often as reverse ones. That ratio
+is too noisy to deny polls to a 5 us server, but good enough to select the pace. In two realistic scenarios it is wrong for 2 to 27% of the replies of an idle server, and limits 1 to 3% of them.
+
+| Step, each on top of the previous ones | Measure | Before | After |
+| --- | --- | --- | --- |
+| The estimate, and no limit without evidence | First 20 s of a new route, requests a second | 2.0 | Over 4 |
+| | `congestion-100000-5us`, longest wait on eight seeds | 15.5 to 18.9 ms | 15.9 to 25.7 ms |
+| Extra polls rise by 3% | The same | | 11.9 to 17.0 ms; up to 19.6 ms with 40 hosts |
+| A halving counts for 256 replies, not 64 | The same, 40 hosts | 11.8 to 19.6 ms | 11.8 to 16.2 ms |
+| Requests two round trips apart behind a queue of over 0.5 s | First answer after a reboot of 200 hosts, at loads of 2, 5 and 8 | 37 s, 117 s, never | 42, 51 and 122 s |
+| One halving for each round trip | The same | | 42, 129 and 174 s |
+| A round trip of over 0.5 s clears the last nine | The same | | 18, 85 and 168 s |
+| A threshold of at least 5 ms without evidence | Halvings at a detour of 3 ms | Evidence on 12 to 18% of the next 4 minutes' replies | None in the unit test |
+| Prompt replies of an idle server raise a rate of under 1 by half | Bounds within 50 us in the 15 minutes from a 3-minute queue of 2 s (79.7% in 0.5.0) | 54.7% | 74.6% |
+| | The same with a mean wait of 300 ms (100%) | 60.2% | 78.8% |
+
+Without one halving for each round trip, a single queue took the background hosts to one request in 32 s, and they needed 14 minutes to return. The sampled hosts then had 1.3 times their share.
+
+Halving whenever the rate exceeded one request in two round trips gave 18, 73 and 132 s. It was left out, because a constant detour of 2 s then kept a quarter of the rate.
+
+What still breaks:
+
+- A start at a load of 16 never recovers with unlimited queues. Half of the hosts get even their first reply after their window of eight requests.
+- A queue in the network that grows looks like a server's. A TCP sawtooth of 10 ms sheds extra polls, and cost hosts with PTP sources 3.8 points of availability in 15 minutes, with as many answers within 50 us.
+- A server that was measured idle and then becomes many times slower is untested at scale. Its clients recover by half for each prompt reply until the estimate follows.
+- `default-site-reroute-step` loses 0.4 points of the recorded share, with a standard error of 0.3 (eight seeds of 32 hosts).

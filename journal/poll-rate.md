@@ -1,6 +1,6 @@
 # One rule for the poll rate
 
-[Load shedding](load-shedding.md) has replaced the limit and the load estimate that are described here. The demand is unchanged.
+[Load shedding](load-shedding.md) has since added a limit that also covers regular polls.
 
 ## Problem
 
