@@ -103,6 +103,7 @@ is too noisy to deny polls to a 5 us server, but good enough to select the pace.
 | | `congestion-100000-5us`, longest wait on eight seeds | 15.5 to 18.9 ms | 15.9 to 25.7 ms |
 | Extra polls rise by 3% | The same | | 11.9 to 17.0 ms; up to 19.6 ms with 40 hosts |
 | A halving counts for 256 replies, not 64 | The same, 40 hosts | 11.8 to 19.6 ms | 11.8 to 16.2 ms |
+| Extra polls rise by 2% (made last) | The same, 16 hosts | Up to 24.9 ms | 10.0 to 13.6 ms |
 | Requests two round trips apart behind a queue of over 0.5 s | First answer after a reboot of 200 hosts, at loads of 2, 5 and 8 | 37 s, 117 s, never | 42, 51 and 122 s |
 | One halving for each round trip | The same | | 42, 129 and 174 s |
 | A round trip of over 0.5 s clears the last nine | The same | | 18, 85 and 168 s |

@@ -214,8 +214,10 @@ TEST_F(RequestLimiterTest, ClientOfASlowServerReactsLateAndHoldsItsRate) {
 
 TEST_F(RequestLimiterTest, UnusedLimitDecays) {
   demand = 8;
-  add_replies(300, 100us);
+  server_load = ServerLoad::kUnknown;
+  add_replies(1, 100us);
   EXPECT_EQ(get_rate(), 10);
+  server_load = ServerLoad::kBusy;
   demand = 1;
   add_replies(210, 100us);
   EXPECT_EQ(get_rate(), 1.25);

@@ -16,7 +16,7 @@ using namespace std::chrono_literals;
 constexpr double kIdleDecay = 0.01;
 /// The queue at the moment that a fleet exceeds the capacity is proportional to the increase. Extra
 /// requests are not urgent, so they rise by this share in place of kRateIncrease.
-constexpr double kExtraRateIncrease = 0.03;
+constexpr double kExtraRateIncrease = 0.02;
 /// Frequent replies show a queue sooner, so each counts for at least this share of a poll interval.
 constexpr double kMinIncreaseShare = 0.25;
 
