@@ -139,7 +139,7 @@ exchanges a second, so the target of 1.5 needs a product that does less for each
 
 ## After release 0.5.0
 
-The target was a third of 0.5.0's CPU time on storm. **The result is 0.67.** The bound's redesign had reached 0.91.
+The target was a third of 0.5.0's CPU time on storm. **The result was 0.67, and is about 0.83 since a review [reverted one change](#the-steady-window-reverted) and [cut the memory](#memory).** The tables of CPU time precede that review. The bound's redesign had reached 0.91.
 
 | Run, side by side on a loaded Zen 5 | 0.5.0 | After the redesign | Now |
 | --- | --- | --- | --- |
@@ -249,3 +249,11 @@ The window's log had 120 bytes for each exchange, and was up to 0.5 MB in fast p
 125 MB, the log with a vector for each round at 208, and the array at 291. The array's growth leaves holes in the heap, and a long step delays the merging.
 
 The log now has exchanges of 72 bytes in a deque, whose blocks have one size. With the same scores, that took the peak from 265 to 178 MB for 4% more CPU time.
+
+| Peak memory, one run each on a loaded machine | 0.5.0 | Array, long step | Deque, step of an eighth |
+| --- | --- | --- | --- |
+| Storm, 4,000 hosts, MiB; the target is 2,048 | 943 on 4 threads | 2,554 on 4 threads | 1,909 on 8 threads, 2,042 on 32 |
+| A daemon with six servers at 8 polls a second, private KiB in 330 s; the target is 4,096 | 1,596 | 2,176 | 1,656 |
+
+Storm has almost no margin. At its peak a host has about 0.5 MB, of which the epoch's plan takes 139 KB, the logs' exchanges 83 and their rounds 32. A host with liars has two estimators.
+One malloc arena for all threads saved a sixth with 300 hosts, but took 65% more CPU time.
