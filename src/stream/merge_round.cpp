@@ -21,7 +21,7 @@ constexpr std::size_t kMaxRangeSize = 262'144;
 constexpr std::size_t kSampleStride = 512;
 /// Each task costs a further visit to each source.
 constexpr std::size_t kMaxTaskCount = 8;
-constexpr std::size_t kMaxTextTaskCount = 16;
+constexpr std::size_t kMaxTextTaskCount = 32;
 constexpr std::size_t kSerialBatchSize = 2048;
 constexpr std::size_t kParallelBatchSize = 16'384;
 

@@ -155,7 +155,7 @@ void RangeSorter::copy_unpacked_run(SourceCursor& cursor, std::int64_t max_time_
   const auto* const end = reinterpret_cast<const StampedEvent*>(run.end);
   const StampedEvent* event = first;
   const bool has_text = run.layout == EventRun::Layout::kUnpackedWithText && first != end;
-  const std::uint64_t text_shift = has_text ? text_.size() - first->payload : 0;
+  const std::uint64_t text_shift = has_text ? text_size_ - first->payload : 0;
   std::uint64_t common_bits = UINT64_MAX;
   for (; event != end && event->get_time_ns() <= max_time_ns; ++event) {
     const std::uint64_t attributes = event->get_attribute_bits();
@@ -166,8 +166,10 @@ void RangeSorter::copy_unpacked_run(SourceCursor& cursor, std::int64_t max_time_
     add_unpacked_key(event->get_time_ns());
   }
   if (has_text && event != first) {
-    text_.append(sources_[cursor.source_index].get_text(), first->payload,
-                 event[-1].payload + event[-1].text_size - first->payload);
+    const std::size_t size = event[-1].payload + event[-1].text_size - first->payload;
+    text_parts_.emplace_back(sources_[cursor.source_index].get_text().data() + first->payload,
+                             size);
+    text_size_ += size;
   }
   has_unsynchronized_events_ |= (common_bits & StampedEvent::kSynchronizedBit) == 0;
   run.next = reinterpret_cast<const std::byte*>(event);
@@ -194,12 +196,14 @@ CURLEW_SIMD_CLONES [[gnu::flatten]] void RangeSorter::gather_events(std::size_t 
                                                                     std::size_t end_index,
                                                                     std::int64_t max_time_ns) {
   constexpr std::size_t kPrefetchDistance = 6;
+  constexpr std::size_t kExtraPrefetchSize = 64;
   for (std::size_t index = first_index; index < end_index; ++index) {
     if (index + kPrefetchDistance < end_index) {
       const EventRun& later = cursors_[index + kPrefetchDistance].run;
       prefetch_range(std::span(
           later.next,
-          std::min<std::size_t>(prefetch_count_ * later.get_event_size(), later.end - later.next)));
+          std::min<std::size_t>(prefetch_count_ * later.get_event_size() + kExtraPrefetchSize,
+                                later.end - later.next)));
     }
     SourceCursor& cursor = cursors_[index];
     gather_run(cursor, max_time_ns);
@@ -207,6 +211,20 @@ CURLEW_SIMD_CLONES [[gnu::flatten]] void RangeSorter::gather_events(std::size_t 
         cursor.load_run(sources_[cursor.source_index]);
         gather_run(cursor, max_time_ns);
       }
+  }
+}
+
+void RangeSorter::join_text_parts() {
+  constexpr std::size_t kPrefetchDistance = 12;
+  constexpr std::size_t kMaxPrefetchSize = 256;
+  text_.reserve(text_size_);
+  for (std::size_t index = 0; index < text_parts_.size(); ++index) {
+    if (index + kPrefetchDistance < text_parts_.size()) {
+      const std::string_view later = text_parts_[index + kPrefetchDistance];
+      prefetch_range(later.substr(0, kMaxPrefetchSize));
+      __builtin_prefetch(later.data() + later.size());
+    }
+    text_ += text_parts_[index];
   }
 }
 
@@ -219,10 +237,11 @@ void RangeSorter::gather_range(std::int64_t min_time_ns, const EventKey& last_ke
   range_.spans.clear();
   range_.event_ids.clear();
   range_.unpacked_events.clear();
-  text_.reserve(last_text_size_ + last_text_size_ / 4);
+  text_parts_.clear();
+  text_size_ = 0;
   has_unsynchronized_events_ = false;
   scale_ = TimeScale(min_time_ns, last_ns, expected_count);
-  prefetch_count_ = std::min(expected_count * 5 / 4 / cursors_.size() + 8, kMaxPrefetchCount);
+  prefetch_count_ = std::min(expected_count * 5 / 4 / cursors_.size(), kMaxPrefetchCount);
 
   // At `last_ns`, the range has all events of the sources before the last key's, and none after.
   const std::size_t last_run =
@@ -240,7 +259,7 @@ void RangeSorter::gather_range(std::int64_t min_time_ns, const EventKey& last_ke
     gather_events(last_run + 1, cursors_.size(), last_ns - 1);
   }
 
-  last_text_size_ = text_.size();
+  join_text_parts();
   range_.keys = std::span(keys_).first(gathered_count_);
   range_.min_time_ns = min_time_ns;
 }

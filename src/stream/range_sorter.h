@@ -64,6 +64,8 @@ class RangeSorter {
   bool gather_into_keys(SourceCursor& cursor, std::int64_t max_time_ns);
   void unpack_run(SourceCursor& cursor, std::int64_t max_time_ns);
   void copy_unpacked_run(SourceCursor& cursor, std::int64_t max_time_ns);
+  /// In a loop of their own, the cache misses on the texts overlap.
+  void join_text_parts();
   /// For the last element of RangeEvents::unpacked_events.
   void add_unpacked_key(std::int64_t time_ns);
 
@@ -76,7 +78,8 @@ class RangeSorter {
   std::size_t gathered_count_ = 0;
   RangeEvents range_;
   std::string text_;
-  std::size_t last_text_size_ = 0;
+  std::vector<std::string_view> text_parts_;  ///< In the sources.
+  std::size_t text_size_ = 0;
   bool has_unsynchronized_events_ = false;
   TimeScale scale_{0, 0, 0};
   std::size_t prefetch_count_ = 0;
