@@ -29,8 +29,8 @@ std::vector<StampedEvent> list_extreme_events(const RangeEvents& range,
       }
       add_event(event);
     }
-    for (auto key = keys.rbegin(); key != keys.rend(); ++key) {
-      const StampedEvent event = range.peek_event(*key);
+    for (std::size_t index = keys.size(); index-- > 0;) {
+      const StampedEvent event = range.peek_event(keys[index]);
       if (!latest.is_candidate(add_saturating(event.stamp.latest_ns, kMaxDifferenceNs))) {
         break;
       }
