@@ -18,8 +18,8 @@ Each entry lists the bugs that it closes.
 | Restarts | [tagged-calibration](tagged-calibration.md), [clock-guards](clock-guards.md), [suspend-check](suspend-check.md) |
 | The audit | [audit-evidence](audit-evidence.md) |
 | The result store | [majority-store](majority-store.md) |
-| The live stream | [live-stream](live-stream.md), [stream-sources](stream-sources.md), [merge-kernel](merge-kernel.md) |
-| Speed and scale | [where-the-time-goes](where-the-time-goes.md), [load-shedding](load-shedding.md), [warmup-snapshots](warmup-snapshots.md), [simulation-cost](simulation-cost.md) |
+| The live stream | [live-stream](live-stream.md), [stream-sources](stream-sources.md), [merge-kernel](merge-kernel.md), [stream-check](stream-check.md) |
+| Speed and scale | [where-the-time-goes](where-the-time-goes.md), [load-shedding](load-shedding.md), [warmup-snapshots](warmup-snapshots.md), [simulation-cost](simulation-cost.md), [audit-speed](audit-speed.md) |
 | Operators | [fleet-incidents](fleet-incidents.md), [advise](advise.md) |
 
 ## Bugs on record in release 0.4.0
@@ -56,7 +56,7 @@ The letters stand for wrong answers, lost data, hangs and outages, security, wea
 | L-4 | Data that is not durable yet | Limit | [unflushed-events-lost](bug-unflushed-events-lost.md). Such data was never confirmed, and lost history fails the audit as a gap. |
 | H-1, H-3 | A boot, a long gap or a start behind a detour or queue | Limit | No exchange proves 1 ms, so promise 1 requires "unsynchronized". |
 | H-2 | A large change in a detour | Partly open | [large-change-in-detour](bug-large-change-in-detour.md) |
-| H-4, P-9 | Faster polls overload servers | Open; since fixed | [fast-server-overload](bug-fast-server-overload.md) |
+| H-4, P-9 | Faster polls overload servers | Open | [fast-server-overload](bug-fast-server-overload.md) |
 | H-5 | Commits stall | Fixed for a hung Patroni; partly open | [store-hung-patroni](bug-store-hung-patroni.md). A paused primary without a standby may hold the only copy, so commits wait. Open: [store-two-current-nodes](bug-store-two-current-nodes.md). |
 | H-6 | Truncating the page | Limit | It needs write access, and the reader gets no answer. |
 | H-7, H-8 | Gaps after a deletion, a fast reboot or a long freeze | Limit | Each refusal keeps promise 1 or 3, and the rate is kept. |

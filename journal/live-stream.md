@@ -100,3 +100,32 @@ A reader decodes an event in 7 ns, and a pipe takes 15 ns more for its 40 bytes.
 ## The questions for a cluster
 
 One machine cannot show whether mergers scale when they share nothing but the network, or what survives a loss of power. Eight machines serve the 4,000 sources, eight merge, and one reads.
+
+The machines have 8 virtual cores, differ in speed by up to a factor of two, and send through a tunnel that uses those cores. Each merger has 4 threads. The backlog is 4.8 billion
+events of 48 s, on real disks. Both reads of it found every event once and in order.
+
+| Mergers | Build and options | Elapsed (s) | Core-seconds each |
+| --- | --- | --- | --- |
+| 1 | 399fa902; 0f6644d0 | 102; 96 | 489; 375 |
+| 1, the start alone | 399fa902 | 12 | 38 |
+| 8, the start alone | 0f6644d0 | 14 to 15 | 28 to 37 |
+| 8, one copy | 399fa902 | 91 | 138 to 162 |
+| 8, one copy | 399fa902, `--source-timeout 20s` | 25 | 63 to 78 |
+| 8, one copy | 0f6644d0, which renews a timeout while other sources answer | 41; 37; **over 90**, stopped | 70 to 106 |
+| 8, two copies | 0f6644d0; the mergers started up to 15 s apart | 42, and 57 for the first to start | 83 to 110 |
+
+**Eight mergers give 2.5 times one, or 3.4 times without the start; the target of 6.5 is missed.** With the long timeout they gave 4.0 and about 8 times, in one run.
+So the division of the work scales, and [the timeouts](bug-stream-timeouts-feed-overload.md) do not. A merger takes 70 to 94 ns an event here, against 47 on the quiet machine. Its nodes spent a quarter of their cores in the kernel.
+
+| Where an eight-merger run's 37 s go | Limit | Measured |
+| --- | --- | --- |
+| Start: 4,000 handshakes for each merger | About 1 s, at 1 ms each on 4 threads | 14 s. The source machines were at most half busy. |
+| 600 million events for each merger | 2 s, at the kernel's counted 12 ns on 4 threads | 23 s; 11 s with the long timeout |
+| Half, 90% and the last of the mergers finish | | 36.4, 36.8 and 37.3 s. Each waits for the whole stream before it exits, so this hides the tail. |
+
+**Power losses.** Three mergers with two copies took 20 million events a second from 200 sources for 50 s. One merger's machine lost power for 12 s, and then one machine with 25 sources for 3 s.
+The reader got all 999,159,856 events once and in order. Its latency was 10.9 s at the median and 11.6 s at p99, which misses 10 s. The reader ran near its own limit of about 25 million
+a second, so it could not catch up after a wait; I did not establish which fault caused that wait.
+
+**Not a valid test:** 4,000 live sources on those eight machines. Their 24,000 syncs a second made the generators up to 45 s late, and the sources on one machine later still.
+That showed another cost: a source that keeps lagging had each slice revised 5 to 26 times. A reader there waited for a slice for two minutes after two mergers had completed it, which is unexplained.
