@@ -120,4 +120,7 @@ What still breaks:
 - A start at a load of 16 never recovers with unlimited queues. Half of the hosts get even their first reply after their window of eight requests.
 - A queue in the network that grows looks like a server's. A TCP sawtooth of 10 ms sheds extra polls, and cost hosts with PTP sources 3.8 points of availability in 15 minutes, with as many answers within 50 us.
 - A server that was measured idle and then becomes many times slower is untested at scale. Its clients recover by half for each prompt reply until the estimate follows.
-- `default-site-reroute-step` loses 0.4 points of the recorded share, with a standard error of 0.3 (eight seeds of 32 hosts).
+- The representatives take about a third of the time of `twelve-sites` with 100 hosts. Its first 3 minutes take 8.4 CPU-s, against 4.1 before load shedding.
+
+On one seed with 24 hosts, 3 of the 40 runs of the 4,000-host scenarios lose over half a point of some share. On eight new seeds those shares change by +0.36 ± 0.32
+(`default-site-reroute-step`, recorded), +0.48 ± 0.63 (`lrd-queues-reroute-slow`, recorded) and -0.10 ± 0.22 (`coalescing-timer`, bounds within 100 us), so the losses are within the noise.
