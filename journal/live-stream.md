@@ -80,7 +80,7 @@ With 400 sources and 20 million events a second, one of three single-threaded me
 | Failed: the batch merge's thread pipeline in the reader, 120 million npy records through a pipe | 4.2 and 4.7 s | 8.5 and 8.6 s; reverted |
 
 On a quiet machine, 1.6 billion events over TLS took 105 and 112 core-seconds, of which 33 were the start. That is 20 to 22 million events a core-second
-after the start, and misses the target of 30. The merge kernel is the largest part of what remains.
+after the start, and misses the target of 30. [Later changes of the kernel](merge-kernel.md) gave 30 and 48 million.
 
 A reader decodes an event in 7 ns, and a pipe takes 15 ns more for its 40 bytes. The Python iterator gets 28 million events a second.
 

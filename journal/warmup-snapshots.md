@@ -86,6 +86,8 @@ are missed. A snapshot removes all that it can; the scored part would have to be
 | `storm`, 32 hosts | 0.70 | 0.25 | 0.1 | 0.36 |
 | `storm-realistic-short`, 16 hosts | 0.85 | 0.043 | 0.02 | 0.050 |
 
+On an idle machine, the final code with 512 hosts gave 0.82 and 0.26 for `storm`, and 0.80 and 0.036 for the short scenario. The first rose because a change of the bound was [reverted](simulation-cost.md).
+
 | Compression of a 127 MB heap | Ratio | Compress, MB/s | Decompress, MB/s |
 | --- | --- | --- | --- |
 | LZ4 | 5.9 | 1,550 | 7,200 |

@@ -240,6 +240,7 @@ TEST(RequestGateTest, FleetFollowsTheRateInEveryInterval) {
   std::mt19937 random_engine{1};
   const auto draw_phase = [&] { return std::uniform_real_distribution<>()(random_engine); };
   std::vector<RequestGate> gates;
+  gates.reserve(kHostCount);
   for (int index = 0; index < kHostCount; ++index) {
     gates.emplace_back(draw_phase());
   }
