@@ -49,7 +49,8 @@ def test_links_resolve() -> None:
 
 
 def test_readmes_link_every_page() -> None:
-    readmes = [SOURCE_DIRECTORY / "README.md", BENCH_DOCS_DIRECTORY / "README.md"]
+    directories = [SOURCE_DIRECTORY, DOCS_DIRECTORY, BENCH_DOCS_DIRECTORY]
+    readmes = [directory / "README.md" for directory in directories]
     targets = {target for readme in readmes for target, _ in list_links(readme)}
     assert set(MANUAL_PAGES) - targets == set()
 
