@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(Curlew VERSION 0.5.0 LANGUAGES C CXX
+project(Curlew VERSION 0.6.0 LANGUAGES C CXX
         DESCRIPTION "Clock estimation service with error bounds")
 
 option(CURLEW_BUILD_TESTS "Build the tests and benchmarks" OFF)

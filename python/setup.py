@@ -1,6 +1,7 @@
 """Compiles libcurlew into the package, which needs a compiler and the headers of zlib and zstd."""
 
 import os
+import re
 from pathlib import Path
 
 from setuptools import Extension, setup
@@ -30,4 +31,5 @@ library = Extension(
     extra_compile_args=["-std=c++20", "-g0", "-ffp-contract=off", "-fvisibility=hidden"],
     extra_link_args=[f"-Wl,-z,nodelete,--version-script={SYMBOL_MAP}"],
 )
-setup(ext_modules=[library], cmdclass={"build_ext": BuildSharedLibrary})
+(version,) = re.findall(r"Curlew VERSION (\S+)", (SOURCE_DIRECTORY / "CMakeLists.txt").read_text())
+setup(version=version, ext_modules=[library], cmdclass={"build_ext": BuildSharedLibrary})

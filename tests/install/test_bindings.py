@@ -4,6 +4,7 @@ import csv
 import os
 import shutil
 import time
+import tomllib
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
@@ -59,6 +60,8 @@ def test_rust_crate(prefix: Path, host: Host, tmp_path: Path) -> None:
         "CURLEW_RUNTIME_DIR": str(host.runtime_directory),
         "RUSTFLAGS": "--deny warnings",
     }
+    version = run_program("curlewd", "--version").stdout.split()[-1]
+    assert tomllib.loads((crate / "Cargo.toml").read_text())["package"]["version"] == version
     run_tool("cargo", "test", "--offline", cwd=crate, env=environment)
     costs = run_tool("cargo", "bench", "--offline", "--bench=call_cost", cwd=crate, env=environment)
     assert costs.count(" ns\n") == 9

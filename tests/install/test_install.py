@@ -177,6 +177,7 @@ def test_python_package_is_recompiled_after_a_header_changes(tmp_path: Path) -> 
     (tmp_path / "src/stamp_writer/exported_symbols.map").write_text("{ local: *; };")
     (tmp_path / "python").mkdir()
     shutil.copy(SOURCE_DIRECTORY / "python/setup.py", tmp_path / "python")
+    shutil.copy(SOURCE_DIRECTORY / "CMakeLists.txt", tmp_path)
     for text in ("first header", "second header"):
         (client_directory / "library.h").write_text(f'char text[] = "{text}";\n')
         run_tool(python, "setup.py", "build_ext", cwd=tmp_path / "python")
