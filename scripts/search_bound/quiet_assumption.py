@@ -1,6 +1,6 @@
 """Decides from ground truth whether answers are inside the quiet-direction bound's assumption.
 
-It follows "The assumption" in docs/reference/detours.md, and shares no code with the estimator.
+It follows "The exact condition" in docs/reference/detours.md, and shares no estimator code.
 Times are seconds of true time from a multiple of BLOCK_S in UTC.
 """
 
