@@ -159,3 +159,20 @@ of each, except for 80388, whose traces showed no loss and which is placed by it
 | 80388, 80558, 80580, 81036, 81568 | 6 to 13 points | A crash within 13 s of a detour's start, mostly while two servers lie. The host serves 850 us until the detour ends, where a floor kept 50 us. |
 | 80690, 81998 | 6 to 8 points | A detour of about 500 us while two servers lie, with the same result on a fifth of the hosts |
 | 80985, undeclared | 6 points | Two servers creep at 0.13 ppm for two hours on the realistic network, and the estimate is over 50 us off at a small reroute and behind a queue |
+
+## The rules of 0.6.0
+
+The code in `src/estimator/carried/` counts movement by these rules, and then adds a third to all of it:
+
+| Observation | What counts as movement |
+| --- | --- |
+| A step of 100 us or more | Only as much as the local clock's rate can be wrong |
+| A jump of over four times the delay's noise, or a restart | The end grows as fast as the oscillator permits. It keeps that growth, and follows the delays' slope until they stop moving toward it. |
+| A queue in the opposite direction | Up to its size, measured from that direction's lowest delay of about a minute |
+| A ramp that meets blocks without replies | The ramp continues. |
+| A delay below its lasting level | A new proof is widened by the difference, because a return to that level counts only if it continues for six blocks. |
+| An error of the clock's rate beyond 6 ppm | Half of it, whatever the delays show, because noisy delays also move in opposite directions by chance |
+| A correction of the clock beyond 12 us, or across a gap | It counts whatever the delays show, because it may have followed opposite steps. |
+
+The clock's rate counts as wrong by its change since both directions last confirmed it. The slope of a ramp in either direction adds to that, because a queue that follows the oscillator can keep the other direction steady.
+While no direction is steady, the error grows as fast as the oscillator's rate may change.

@@ -114,3 +114,20 @@ all four distant paths on the same one-way detour takes its two near servers for
 change of four paths that keeps their round-trip time, such as -100 us forward and +100 us back, is
 followed. With 10 us server errors, the p99.9 error under slow liars is about 50 us. On links that
 are always busy, a few hosts follow a one-way standing queue by half (3% of probes).
+
+## The corrections of 0.6.0
+
+The offset is derived from the store after every block. The other state is corrected when the paths contradict it:
+
+| Observation | Correction |
+| --- | --- |
+| The stored exchanges of more than f paths prove the local rate wrong. | The local clock restarts from the baseline. |
+| A holdover or a detour made a path's average less precise than the distant servers. | The average starts again. |
+| A shorter route has ended. | It is dropped if at most f paths had it, because a liar can fake one. On up to half of the paths, it is dropped if the others contradict it. |
+| One level of a path rises and the other falls within minutes, while another path keeps both. | The levels move back, and the vote decides between the servers. |
+| A delay falls by more than any oscillator can explain. | It counts as a route change. |
+| During a detour, the other direction's delay falls. | It counts as drift only as far as the paths share it, and otherwise as a shorter route. |
+
+After a reboot or two minutes without replies, the local clock starts from the last rate. Only both directions of more than f paths can move that by over 1 ppm. The saved levels align
+the new local clock with the old one, so the stored exchanges stay valid. The saved baseline is kept until the new one has half its span or contradicts it.
+Delay that began during the outage counts as symmetric, unless the old clock leaves one direction within 50 us of its level, or symmetry would need more drift than the new rate explains.
