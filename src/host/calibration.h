@@ -66,7 +66,7 @@ struct SavedServer {
   bool operator==(const SavedServer&) const = default;
 };
 
-/// Everything that a host keeps across a restart. docs/reference/calibration.md specifies the
+/// Everything that a host keeps across a restart. docs/reference/calibration-file.md specifies the
 /// encoding.
 struct Calibration {
   /// Increases with each save, across restarts too.

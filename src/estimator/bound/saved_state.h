@@ -10,7 +10,7 @@
 
 namespace curlew {
 
-/// The bound's part of the calibration. docs/reference/bound.md specifies the bytes.
+/// The bound's part of the calibration. docs/reference/calibration-file.md specifies it.
 struct SavedBound {
   /// Returns the counter value of the last vote.
   [[nodiscard]] CounterTime get_counter() const {

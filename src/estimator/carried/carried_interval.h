@@ -15,7 +15,7 @@ struct CarriedLimits {
 };
 
 /// Carries the tightest proved limits on true time along with the local clock, and widens them by
-/// the movement that the paths permit. docs/reference/bound.md states the invariant.
+/// the movement that the paths permit. docs/reference/carried-interval.md has the invariant.
 class CarriedInterval {
  public:
   /// Only the causal bound limits the error of the clock's first slope.

@@ -1,4 +1,4 @@
-// The point estimator's part of the calibration. docs/reference/estimate.md specifies the bytes.
+// The point estimator's saved state. docs/reference/calibration-file.md specifies the bytes.
 
 #include <algorithm>
 #include <cmath>
