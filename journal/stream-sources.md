@@ -105,7 +105,7 @@ A restarted publisher took its downtime as idle, which is wrong if files came an
 | A gap for every downtime | Each upgrade or reboot would stop the readers. |
 | **A writer registers with an empty file** | It outlasts `rm *.stamps`. The publisher deletes it once the writer's end, or its gap, is durable. |
 | An identity file in the index, against restores | A restore in place leaves such a file unchanged. |
-| **The listing's modification time follows from its birth time** | No copy preserves that, and it needs no further write or new format. A [snapshot](bug-stream-source-snapshot.md) does preserve it. |
+| **The listing's modification time follows from its birth time** | No copy preserves that, and it needs no further write or new format. A [snapshot](stream-rollback.md) does preserve it. |
 
 A review found these too, and each has a test in `publisher_test.cpp`:
 

@@ -31,6 +31,8 @@ constexpr milliseconds kTickInterval{10};
 constexpr milliseconds kPeerPollInterval{100};
 constexpr milliseconds kHeartbeatInterval{200};
 constexpr std::chrono::seconds kRetentionInterval{2};
+/// One peer is read each time. Each passes on what it has read from the others.
+constexpr milliseconds kObservationInterval{500};
 
 std::int64_t read_time_ns() { return read_system_clock().time_since_epoch().count(); }
 
@@ -66,17 +68,20 @@ class ThreadedMerger final : public MergerService {
         source_set_, SourceSet::create(locations, {.credentials = options_.credentials,
                                                    .thread_count = options_.thread_count,
                                                    .max_cache_size = buffer_memory_size_ / 8}));
+    observations_.emplace(options_.sources, *source_set_, store_);
     CURLEW_ASSIGN_OR_RETURN(peers_, MergerSet::create(options_.merger_locations,
                                                       options_.credentials, options_.merger_index));
     CURLEW_RETURN_IF_ERROR(settle_settings(peers_->fetch_statuses(std::nullopt)));
     create_scheduler();
     CURLEW_RETURN_IF_ERROR(poll_peers());
+    CURLEW_RETURN_IF_ERROR(load_observations());
     CURLEW_RETURN_IF_ERROR(advance_time());
     CURLEW_RETURN_IF_ERROR(publish_status());
     start_timer(kTickInterval, &ThreadedMerger::advance_time);
     start_timer(kPeerPollInterval, &ThreadedMerger::poll_peers);
     start_timer(kHeartbeatInterval, &ThreadedMerger::publish_status);
     start_timer(kRetentionInterval, &ThreadedMerger::apply_retention);
+    start_timer(kObservationInterval, &ThreadedMerger::exchange_observations);
     // Concurrent jobs would each open their own connection to every source.
     poll_sources_within(std::max<Duration>(options_.source_timeout, kFirstContactTimeout));
     CURLEW_RETURN_IF_ERROR(advance_time());
@@ -159,6 +164,7 @@ class ThreadedMerger final : public MergerService {
                 .store = &store_,
                 .peers = peers_.get(),
                 .source_set = source_set_.get(),
+                .observations = &*observations_,
                 .pending_fetch_size = &pending_fetch_size_,
                 .seal_timeout = options_.seal_timeout,
                 .source_timeout = options_.source_timeout,
@@ -246,6 +252,44 @@ class ThreadedMerger final : public MergerService {
                            : "");
     }
     return {};
+  }
+
+  void fetch_observations(std::size_t merger_index) {
+    if (const std::scoped_lock lock(mutex_); !scheduler_->is_reachable(merger_index)) {
+      return;
+    }
+    const auto observations = peers_->fetch_observations(merger_index);
+    if (observations) {
+      observations_->add_observations(*observations);
+    }
+    const std::scoped_lock lock(mutex_);
+    report_condition(fmt::format("observations of merger {}", merger_index),
+                     observations ? "" : observations.error().message);
+  }
+
+  /// Precedes the first listing.
+  Result<> load_observations() {
+    const auto stored =
+        read_stream_record<StreamObservations>(store_.get_directory() / kObservationsFileName);
+    if (stored) {
+      observations_->add_observations(stored->value_or(StreamObservations{}));
+    } else if (stored.error().kind == ErrorKind::kBadInput) {
+      options_.log_message(stored.error().message);
+    } else {
+      return tl::unexpected(stored.error());
+    }
+    for (std::size_t index = 0; index < options_.merger_locations.size(); ++index) {
+      fetch_observations(index);
+    }
+    return observations_->save_observations();
+  }
+
+  Result<> exchange_observations() {
+    if (const std::size_t peer_count = options_.merger_locations.size() - 1; peer_count > 0) {
+      fetch_observations((options_.merger_index + 1 + exchange_count_++ % peer_count) %
+                         (peer_count + 1));
+    }
+    return observations_->save_observations();
   }
 
   Result<> poll_sources() {
@@ -362,6 +406,8 @@ class ThreadedMerger final : public MergerService {
   const std::size_t job_count_ = options_.thread_count + kExtraJobCount;
   const SliceStore store_;
   std::unique_ptr<SourceSet> source_set_;
+  std::optional<ObservationStore> observations_;
+  std::size_t exchange_count_ = 0;  ///< Only exchange_observations() uses it.
   std::unique_ptr<MergerSet> peers_;
   MergeQueue merge_queue_{static_cast<int>(options_.thread_count)};
   std::atomic<std::uint64_t> pending_fetch_size_ = 0;

@@ -143,18 +143,27 @@ std::vector<MergerSet::Status> MergerSet::fetch_statuses(std::optional<SliceGrid
   return get_statuses(grid);
 }
 
-Result<StreamSettings> MergerSet::fetch_settings(std::size_t merger_index) {
+template <typename Record>
+Result<Record> MergerSet::fetch_record(std::size_t merger_index, std::string_view file_name) {
   const Merger& merger = mergers_[merger_index];
-  const std::string name = merger.location + std::string(kSettingsFileName);
-  CURLEW_ASSIGN_OR_RETURN(auto settings,
-                          merger.is_remote
-                              ? decode_response<StreamSettings>(
-                                    client_->run_requests({make_record_request(name)})[0], name)
-                              : read_stream_record<StreamSettings>(name));
-  if (!settings) {
+  const std::string name = merger.location + std::string(file_name);
+  CURLEW_ASSIGN_OR_RETURN(
+      auto record,
+      merger.is_remote
+          ? decode_response<Record>(client_->run_requests({make_record_request(name)})[0], name)
+          : read_stream_record<Record>(name));
+  if (!record) {
     return make_failure("{} does not exist", name);
   }
-  return std::move(*settings);
+  return std::move(*record);
+}
+
+Result<StreamSettings> MergerSet::fetch_settings(std::size_t merger_index) {
+  return fetch_record<StreamSettings>(merger_index, kSettingsFileName);
+}
+
+Result<StreamObservations> MergerSet::fetch_observations(std::size_t merger_index) {
+  return fetch_record<StreamObservations>(merger_index, kObservationsFileName);
 }
 
 RevisionList MergerSet::fetch_revisions(std::int64_t slice_index, SliceGrid grid) {

@@ -30,6 +30,7 @@ class MergerSet {
   [[nodiscard]] std::vector<Status> fetch_statuses(std::optional<SliceGrid> grid);
 
   [[nodiscard]] Result<StreamSettings> fetch_settings(std::size_t merger_index);
+  [[nodiscard]] Result<StreamObservations> fetch_observations(std::size_t merger_index);
 
   /// Asks the mergers whose latest status is not an error.
   [[nodiscard]] RevisionList fetch_revisions(std::int64_t slice_index, SliceGrid grid);
@@ -51,6 +52,8 @@ class MergerSet {
 
   MergerSet() = default;
 
+  template <typename Record>
+  [[nodiscard]] Result<Record> fetch_record(std::size_t merger_index, std::string_view file_name);
   [[nodiscard]] std::vector<Status> get_statuses(std::optional<SliceGrid> grid);
   void set_status(Merger& merger, Result<std::optional<MergerStatus>> status);
   /// Fills `bytes` from `offset` of the file at `url`.

@@ -6,6 +6,7 @@
 
 #include "merger/slice_set.h"
 #include "merger/stream_settings.h"
+#include "stamp_source/rollback_detector.h"
 
 namespace curlew {
 
@@ -40,6 +41,20 @@ struct MergerStatus {
                     SliceRange limits) const;
 
   bool operator==(const MergerStatus&) const = default;
+};
+
+/// What a merger has seen of its sources, itself or through its peers.
+struct StreamObservations {
+  struct Source {
+    std::string name;
+    SourceObservations observations;
+
+    bool operator==(const Source&) const = default;
+  };
+
+  std::vector<Source> sources;
+
+  bool operator==(const StreamObservations&) const = default;
 };
 
 }  // namespace curlew

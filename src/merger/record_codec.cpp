@@ -60,6 +60,18 @@ void visit_fields(MaybeConst<StreamSettings> auto& settings, auto& visitor) {
   visitor(settings.grid.length_ns, settings.first_slice, settings.sources);
 }
 
+void visit_fields(MaybeConst<ObservedListing> auto& listing, auto& visitor) {
+  visitor(listing.index_id, listing.run_id, listing.sequence_number);
+}
+
+void visit_fields(MaybeConst<StreamObservations::Source> auto& source, auto& visitor) {
+  visitor(source.name, source.observations.listings, source.observations.rejected_index_ids);
+}
+
+void visit_fields(MaybeConst<StreamObservations> auto& observations, auto& visitor) {
+  visitor(observations.sources);
+}
+
 bool is_strictly_sorted(const auto& values, auto projection) {
   return std::ranges::adjacent_find(values, std::greater_equal{}, projection) == values.end();
 }
@@ -90,10 +102,15 @@ bool is_valid(const StreamSettings& settings) {
          is_strictly_sorted(settings.sources, &StreamSource::name);
 }
 
+bool is_valid(const StreamObservations& observations) {
+  return is_strictly_sorted(observations.sources, &StreamObservations::Source::name);
+}
+
 template <typename Record>
-constexpr std::string_view kMagic = std::same_as<Record, SliceManifest>  ? "\211CURLEWM"
-                                    : std::same_as<Record, MergerStatus> ? "\211CURLEWU"
-                                                                         : "\211CURLEWG";
+constexpr std::string_view kMagic = std::same_as<Record, SliceManifest>    ? "\211CURLEWM"
+                                    : std::same_as<Record, MergerStatus>   ? "\211CURLEWU"
+                                    : std::same_as<Record, StreamSettings> ? "\211CURLEWG"
+                                                                           : "\211CURLEWO";
 
 }  // namespace stream_record
 
@@ -148,8 +165,10 @@ Result<Record> decode_stream_record(ByteView bytes, std::string_view name) {
 template Bytes encode_stream_record(const SliceManifest&);
 template Bytes encode_stream_record(const MergerStatus&);
 template Bytes encode_stream_record(const StreamSettings&);
+template Bytes encode_stream_record(const StreamObservations&);
 template Result<SliceManifest> decode_stream_record(ByteView, std::string_view);
 template Result<MergerStatus> decode_stream_record(ByteView, std::string_view);
 template Result<StreamSettings> decode_stream_record(ByteView, std::string_view);
+template Result<StreamObservations> decode_stream_record(ByteView, std::string_view);
 
 }  // namespace curlew

@@ -12,7 +12,7 @@ namespace curlew {
 /// Limits a record, both compressed and decompressed. A source takes about 100 bytes.
 inline constexpr std::size_t kMaxStreamRecordSize = std::size_t{64} << 20;
 
-/// `Record` is SliceManifest, MergerStatus or StreamSettings.
+/// `Record` is SliceManifest, MergerStatus, StreamSettings or StreamObservations.
 template <typename Record>
 [[nodiscard]] Bytes encode_stream_record(const Record& record);
 

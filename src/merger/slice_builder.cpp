@@ -194,6 +194,9 @@ Result<std::optional<MergedData>> SliceBuilder::merge_revision(std::span<const M
 }
 
 Result<> SliceBuilder::store_revision(const SliceManifest& manifest) {
+  if (job_.is_owner) {
+    CURLEW_RETURN_IF_ERROR(context_.observations->save_observations());
+  }
   const auto data = temporary_data_.find(manifest.data.id);
   Result<> result = context_.store->store_revision(
       job_.slice_index, manifest, data != temporary_data_.end() ? &data->second : nullptr);

@@ -7,6 +7,7 @@
 #include "merger/merge_queue.h"
 #include "merger/merger_metrics.h"
 #include "merger/merger_set.h"
+#include "merger/observation_store.h"
 #include "merger/slice_store.h"
 #include "stamp_source/source_set.h"
 #include "stream/slice_reader.h"
@@ -21,6 +22,7 @@ struct BuilderContext {
   const SliceStore* store = nullptr;
   MergerSet* peers = nullptr;
   SourceSet* source_set = nullptr;
+  ObservationStore* observations = nullptr;
   std::atomic<std::uint64_t>* pending_fetch_size = nullptr;
   Duration seal_timeout{};
   Duration source_timeout{};

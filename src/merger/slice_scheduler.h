@@ -74,6 +74,7 @@ class SliceScheduler {
 
   [[nodiscard]] const std::vector<SourceProgress>& get_sources() const { return sources_; }
   [[nodiscard]] bool is_available(std::size_t index) const { return peers_[index].is_available; }
+  [[nodiscard]] bool is_reachable(std::size_t index) const { return peers_[index].is_reachable; }
   /// Includes the slices of other mergers.
   [[nodiscard]] std::int64_t count_queued_slices(JobKind kind) const;
   [[nodiscard]] std::size_t count_running_jobs(JobKind kind) const;

@@ -41,6 +41,13 @@ Result<FileDescriptor> write_next_file(const std::filesystem::path& path, ByteVi
   return file;
 }
 
+Result<> replace_durably(const std::filesystem::path& path, ByteView contents) {
+  CURLEW_ASSIGN_OR_RETURN(const auto file, write_next_file(path, contents));
+  CURLEW_RETURN_IF_ERROR(sync_descriptor(file, path));
+  CURLEW_RETURN_IF_ERROR(rename_path(get_next_path(path), path));
+  return sync_directory(path.parent_path());
+}
+
 }  // namespace
 
 std::string get_manifest_name(std::int64_t slice_index) {
@@ -85,6 +92,8 @@ Result<std::optional<Record>> read_stream_record(const std::filesystem::path& pa
 
 template Result<std::optional<SliceManifest>> read_stream_record(const std::filesystem::path&);
 template Result<std::optional<MergerStatus>> read_stream_record(const std::filesystem::path&);
+template Result<std::optional<StreamSettings>> read_stream_record(const std::filesystem::path&);
+template Result<std::optional<StreamObservations>> read_stream_record(const std::filesystem::path&);
 
 Result<TemporaryData> TemporaryData::create_file(const std::filesystem::path& directory) {
   TemporaryData file;
@@ -129,7 +138,7 @@ Result<SliceStore> SliceStore::open_directory(const std::filesystem::path& direc
       const std::string name = entry.path().filename();
       if (name != "lost+found" && !name.starts_with('.') &&
           name != get_next_path(kSettingsFileName) && name != kSliceDirectoryName &&
-          !name.starts_with(kStatusFileName)) {
+          !name.starts_with(kStatusFileName) && !name.starts_with(kObservationsFileName)) {
         return make_input_error("--output-dir: {} has {}, which is not from a merger",
                                 directory.string(), name);
       }
@@ -152,13 +161,14 @@ Result<std::optional<StreamSettings>> SliceStore::read_settings() const {
 }
 
 Result<> SliceStore::write_settings(const StreamSettings& settings) const {
-  const std::filesystem::path path = directory_ / kSettingsFileName;
-  CURLEW_ASSIGN_OR_RETURN(const auto file, write_next_file(path, encode_stream_record(settings)));
-  CURLEW_RETURN_IF_ERROR(sync_descriptor(file, path));
-  CURLEW_RETURN_IF_ERROR(rename_path(get_next_path(path), path));
-  CURLEW_RETURN_IF_ERROR(sync_directory(directory_));
+  CURLEW_RETURN_IF_ERROR(
+      replace_durably(directory_ / kSettingsFileName, encode_stream_record(settings)));
   CURLEW_RETURN_IF_ERROR(create_subdirectory(directory_ / kSliceDirectoryName));
   return sync_directory(directory_);
+}
+
+Result<> SliceStore::write_observations(const StreamObservations& observations) const {
+  return replace_durably(directory_ / kObservationsFileName, encode_stream_record(observations));
 }
 
 Result<> SliceStore::write_status(const MergerStatus& status) const {

@@ -14,6 +14,7 @@ namespace curlew {
 // Names relative to an output directory.
 inline constexpr std::string_view kStatusFileName = "status";
 inline constexpr std::string_view kSettingsFileName = "settings";
+inline constexpr std::string_view kObservationsFileName = "observations";
 [[nodiscard]] std::string get_manifest_name(std::int64_t slice_index);
 [[nodiscard]] std::string get_data_name(std::int64_t slice_index, const SliceData& data);
 
@@ -59,6 +60,7 @@ class SliceStore {
 
   [[nodiscard]] Result<std::optional<StreamSettings>> read_settings() const;
   [[nodiscard]] Result<> write_settings(const StreamSettings& settings) const;
+  [[nodiscard]] Result<> write_observations(const StreamObservations& observations) const;
   /// The status is not synced.
   [[nodiscard]] Result<> write_status(const MergerStatus& status) const;
 

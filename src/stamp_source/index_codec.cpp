@@ -18,7 +18,8 @@ constexpr std::string_view kIndexMagic =
 constexpr std::string_view kCheckpointMagic =
     "\x89"
     "CURLEWP";
-constexpr std::uint32_t kIndexFormatVersion = 1;
+constexpr std::uint32_t kIndexFormatVersion = 2;
+constexpr std::uint32_t kCheckpointFormatVersion = 1;
 /// Keeps offsets, cell numbers and page numbers far from an overflow.
 constexpr std::int64_t kMaxIndexNumber = std::int64_t{1} << 56;
 
@@ -55,17 +56,18 @@ struct IndexFormat : FixedWidthFormat {
 using IndexEncoder = FieldEncoder<IndexFormat>;
 using IndexDecoder = FieldDecoder<IndexFormat>;
 
-Bytes encode_envelope(std::string_view magic, const auto& encode_body) {
+Bytes encode_envelope(std::string_view magic, std::uint32_t version, const auto& encode_body) {
   Bytes bytes(magic.begin(), magic.end());
   ByteWriter writer(bytes);
-  writer.write_number(kIndexFormatVersion);
+  writer.write_number(version);
   IndexEncoder encoder(writer);
   encode_body(encoder, writer);
   writer.write_number(compute_crc32(bytes));
   return bytes;
 }
 
-Result<> decode_envelope(std::string_view magic, ByteView bytes, const auto& decode_body) {
+Result<> decode_envelope(std::string_view magic, std::uint32_t max_version, ByteView bytes,
+                         const auto& decode_body) {
   const ByteView covered = bytes.first(bytes.size() - std::min<std::size_t>(bytes.size(), 4));
   ByteReader reader(covered);
   if (view_as_text(reader.read_bytes(magic.size())) != magic) {
@@ -74,11 +76,12 @@ Result<> decode_envelope(std::string_view magic, ByteView bytes, const auto& dec
   if (ByteReader(bytes.last(4)).read_number<std::uint32_t>() != compute_crc32(covered)) {
     return make_failure("the file has a wrong checksum");
   }
-  if (const auto version = reader.read_number<std::uint32_t>(); version != kIndexFormatVersion) {
+  const auto version = reader.read_number<std::uint32_t>();
+  if (version == 0 || version > max_version) {
     return make_input_error("the file has the unsupported version {}", version);
   }
   IndexDecoder decoder(reader);
-  decode_body(decoder);
+  decode_body(decoder, version);
   if (reader.has_failed() || reader.get_remaining_size() != 0) {
     return make_failure("the file has invalid contents");
   }
@@ -174,24 +177,30 @@ void visit_fields(MaybeConst<LateChange> auto& change, auto& visitor) {
   visitor(change.number, change.interval);
 }
 
+void visit_fields(MaybeConst<PublisherRun> auto& run, auto& visitor) {
+  visitor(run.id, run.first_sequence_number);
+}
+
 Bytes encode_stamp_index(const StampIndex& index) {
-  return encode_envelope(kIndexMagic, [&index](IndexEncoder& encoder, ByteWriter& writer) {
-    visit_index_numbers(index, encoder);
-    encoder(index.pages.size());
-    std::int64_t previous = 0;
-    for (const PageRun& run : index.pages) {
-      encoder(run.first - std::exchange(previous, run.last), run.last - run.first);
-    }
-    encoder(index.files.size());
-    for (const auto& [id, indexed] : index.files) {
-      encode_indexed_file(indexed, encoder, writer);
-    }
-  });
+  return encode_envelope(
+      kIndexMagic, kIndexFormatVersion, [&index](IndexEncoder& encoder, ByteWriter& writer) {
+        visit_index_numbers(index, encoder);
+        encoder(index.pages.size());
+        std::int64_t previous = 0;
+        for (const PageRun& run : index.pages) {
+          encoder(run.first - std::exchange(previous, run.last), run.last - run.first);
+        }
+        encoder(index.files.size());
+        for (const auto& [id, indexed] : index.files) {
+          encode_indexed_file(indexed, encoder, writer);
+        }
+        encoder(index.runs);
+      });
 }
 
 Result<StampIndex> decode_stamp_index(ByteView bytes, std::optional<StreamInterval> interval) {
   StampIndex index;
-  const auto decode_body = [&](IndexDecoder& decoder) {
+  const auto decode_body = [&](IndexDecoder& decoder, std::uint32_t version) {
     ByteReader& reader = decoder.get_reader();
     visit_index_numbers(index, decoder);
     reader.require_valid(index.late_changes.size() <= kMaxLateChangeCount);
@@ -208,25 +217,30 @@ Result<StampIndex> decode_stamp_index(ByteView bytes, std::optional<StreamInterv
         reader.require_valid(index.files.emplace(id, std::move(indexed)).second);
       }
     });
+    if (version >= 2) {
+      decoder(index.runs);
+      reader.require_valid(index.runs.size() <= kMaxPublisherRunCount);
+    }
   };
-  CURLEW_RETURN_IF_ERROR(decode_envelope(kIndexMagic, bytes, decode_body));
+  CURLEW_RETURN_IF_ERROR(decode_envelope(kIndexMagic, kIndexFormatVersion, bytes, decode_body));
   return index;
 }
 
 Bytes encode_checkpoint(const IndexCheckpoint& checkpoint) {
-  return encode_envelope(kCheckpointMagic, [&checkpoint](IndexEncoder& encoder, ByteWriter&) {
-    encoder(checkpoint.index_id, checkpoint.writers.size());
-    for (const auto& [writer_id, position] : checkpoint.writers) {
-      encoder(writer_id);
-      visit_position_numbers(position, encoder);
-      encode_reference(position.reference, encoder);
-    }
-  });
+  return encode_envelope(kCheckpointMagic, kCheckpointFormatVersion,
+                         [&checkpoint](IndexEncoder& encoder, ByteWriter&) {
+                           encoder(checkpoint.index_id, checkpoint.writers.size());
+                           for (const auto& [writer_id, position] : checkpoint.writers) {
+                             encoder(writer_id);
+                             visit_position_numbers(position, encoder);
+                             encode_reference(position.reference, encoder);
+                           }
+                         });
 }
 
 Result<IndexCheckpoint> decode_checkpoint(ByteView bytes) {
   IndexCheckpoint checkpoint;
-  const auto decode_body = [&checkpoint](IndexDecoder& decoder) {
+  const auto decode_body = [&checkpoint](IndexDecoder& decoder, std::uint32_t /*version*/) {
     decoder(checkpoint.index_id);
     decoder.decode_elements([&] {
       std::uint64_t writer_id = 0;
@@ -236,7 +250,8 @@ Result<IndexCheckpoint> decode_checkpoint(ByteView bytes) {
       position.reference = decode_reference(decoder);
     });
   };
-  CURLEW_RETURN_IF_ERROR(decode_envelope(kCheckpointMagic, bytes, decode_body));
+  CURLEW_RETURN_IF_ERROR(
+      decode_envelope(kCheckpointMagic, kCheckpointFormatVersion, bytes, decode_body));
   return checkpoint;
 }
 

@@ -18,6 +18,8 @@ constexpr std::int64_t kListedDurationNs = 4'000'000'000;
 constexpr std::int64_t kMaxListedEntryCount = 8192;
 constexpr std::size_t kMaxListedFileCount = 512;
 constexpr std::size_t kMaxLateChangesPerUpdate = 4;
+/// A longer time between two updates may be a rollback to a snapshot that includes the memory.
+constexpr std::int64_t kMaxRunPauseNs = 5'000'000'000;
 /// In updates.
 constexpr std::uint64_t kCheckpointInterval = 100;
 constexpr std::uint64_t kPruningInterval = 10;
@@ -65,6 +67,7 @@ class DirectoryPublisher final : public StampPublisher {
           add_saturating(host_watermark_ns, watermark_delay_ns_ + kMaxWatermarkLeadNs);
       retract_future_watermark(update);
     }
+    update_run(host_watermark_ns);
     CURLEW_RETURN_IF_ERROR(move_entries_to_pages(update));
     CURLEW_RETURN_IF_ERROR(directory_.scan_files());
     std::vector<std::uint64_t> removed_writers;
@@ -99,6 +102,15 @@ class DirectoryPublisher final : public StampPublisher {
   static std::int64_t round_watermark(std::int64_t watermark_ns) {
     const std::int64_t cell_number = get_cell_number(watermark_ns);
     return get_cell_interval(cell_number, cell_number).begin_ns;
+  }
+
+  /// Begins a run at the first update and after a pause.
+  void update_run(std::int64_t host_watermark_ns) {
+    if (update_count_ == 0 || host_watermark_ns > add_saturating(run_time_ns_, kMaxRunPauseNs)) {
+      std::random_device device;
+      index_.add_run(std::uniform_int_distribution<std::uint32_t>(1)(device));
+    }
+    run_time_ns_ = host_watermark_ns != stamp_format::kNoTimeNs ? host_watermark_ns : run_time_ns_;
   }
 
   /// After an estimate that was far ahead, slices would otherwise be complete before their events.
@@ -304,6 +316,7 @@ class DirectoryPublisher final : public StampPublisher {
   std::int64_t watermark_delay_ns_ = 0;
   /// The host's watermark before the last scan that found every writer.
   std::int64_t new_writer_watermark_ns_ = stamp_format::kNoTimeNs;
+  std::int64_t run_time_ns_ = stamp_format::kNoTimeNs;  ///< The host's last watermark.
   std::uint64_t update_count_ = 0;
   std::int64_t pruning_time_ns_ = stamp_format::kNoTimeNs;
 };

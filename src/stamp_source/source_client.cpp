@@ -81,22 +81,19 @@ void SourceClient::read_listing(const std::shared_ptr<ListingCall>& call) {
       });
 }
 
-Result<> SourceClient::check_listing_order(const StampIndex& listing, SteadyTime request_time) {
+Result<> SourceClient::check_listing(const StampIndex& listing, SteadyTime request_time) {
   const std::scoped_lock lock(mutex_);
-  if (listing.version.index_id != index_id_ || listing.sequence_number > sequence_number_) {
-    is_rolled_back_ = is_rolled_back_ && listing.version.index_id == index_id_;
-    index_id_ = listing.version.index_id;
-    sequence_number_ = listing.sequence_number;
-    sequence_time_ = steady_clock::now();
-  } else if (request_time > sequence_time_ && sequence_number_ - listing.sequence_number > 1) {
-    is_rolled_back_ = true;  // A power loss can undo only the last rename.
-  }
-  if (is_rolled_back_) {
-    return make_failure(
-        "the host's disk was rolled back, as to a snapshot: delete {} and restart its publisher",
-        kIndexDirectoryName);
-  }
-  return {};
+  return rollback_detector_.check_listing(listing, request_time, steady_clock::now());
+}
+
+void SourceClient::add_observations(const SourceObservations& observations) {
+  const std::scoped_lock lock(mutex_);
+  rollback_detector_.add_observations(observations, steady_clock::now());
+}
+
+SourceObservations SourceClient::get_observations() {
+  const std::scoped_lock lock(mutex_);
+  return rollback_detector_.get_observations();
 }
 
 void SourceClient::decode_listing(const std::shared_ptr<ListingCall>& call) {
@@ -105,7 +102,7 @@ void SourceClient::decode_listing(const std::shared_ptr<ListingCall>& call) {
     call->callback(name_error(kListingName, index.error()));
     return;
   }
-  if (const Result<> status = check_listing_order(*index, call->snapshot->request_time); !status) {
+  if (const Result<> status = check_listing(*index, call->snapshot->request_time); !status) {
     call->callback(tl::unexpected(status.error()));
     return;
   }

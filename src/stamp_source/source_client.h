@@ -5,6 +5,7 @@
 #include <map>
 #include <mutex>
 
+#include "stamp_source/rollback_detector.h"
 #include "stamp_source/source_transport.h"
 #include "stamp_source/stamp_index.h"
 
@@ -36,6 +37,9 @@ class SourceClient {
   void record_timeout();
   [[nodiscard]] Result<> check_availability();
 
+  void add_observations(const SourceObservations& observations);
+  [[nodiscard]] SourceObservations get_observations();
+
  private:
   /// A listing, and pages that were read after it.
   struct Snapshot {
@@ -49,8 +53,7 @@ class SourceClient {
   struct RangeCall;
 
   void read_listing(const std::shared_ptr<ListingCall>& call);
-  /// Fails from the first listing that is older than an earlier one, until the index is replaced.
-  [[nodiscard]] Result<> check_listing_order(const StampIndex& listing, SteadyTime request_time);
+  [[nodiscard]] Result<> check_listing(const StampIndex& listing, SteadyTime request_time);
   void decode_listing(const std::shared_ptr<ListingCall>& call);
   void read_next_page(const std::shared_ptr<ListingCall>& call);
   void add_page(const std::shared_ptr<ListingCall>& call, const std::string& bytes);
@@ -63,11 +66,7 @@ class SourceClient {
   std::mutex mutex_;  ///< Guards the members below.
   std::shared_ptr<const Snapshot> snapshot_;
   std::int64_t snapshot_watermark_ns_ = stamp_format::kNoTimeNs;
-  // Of the newest listing so far.
-  std::uint64_t index_id_ = 0;
-  std::uint64_t sequence_number_ = 0;
-  SteadyTime sequence_time_;  ///< When it had arrived.
-  bool is_rolled_back_ = false;
+  RollbackDetector rollback_detector_;
   /// The latest files that were found under their final names.
   std::deque<StampFileId> renamed_files_;
   bool is_suspended_ = false;

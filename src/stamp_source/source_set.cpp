@@ -231,6 +231,14 @@ class ConcurrentSourceSet final : public SourceSet {
     return {run_calls<std::span<const std::byte>>(source_indexes, deadline, start_call), storage};
   }
 
+  void add_observations(std::size_t source_index, const SourceObservations& observations) override {
+    sources_.at(source_index).add_observations(observations);
+  }
+
+  SourceObservations get_observations(std::size_t source_index) override {
+    return sources_.at(source_index).get_observations();
+  }
+
  private:
   static Result<> check_location(const std::string& url, const HttpCredentials& credentials) {
     CURLEW_RETURN_IF_ERROR(check_http_url(url));

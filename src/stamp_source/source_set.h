@@ -8,6 +8,7 @@
 
 #include "common/result.h"
 #include "platform/http/http_client.h"
+#include "stamp_source/rollback_detector.h"
 #include "stamp_source/source_listing.h"
 
 namespace curlew {
@@ -68,6 +69,11 @@ class SourceSet {
   /// largest sources fail.
   [[nodiscard]] virtual FetchedRanges fetch_ranges(std::span<const RangeRequest> requests,
                                                    std::size_t max_size, Deadline deadline) = 0;
+
+  /// As in RollbackDetector. list_sources() fails for a source that has been rolled back.
+  virtual void add_observations(std::size_t source_index,
+                                const SourceObservations& observations) = 0;
+  [[nodiscard]] virtual SourceObservations get_observations(std::size_t source_index) = 0;
 };
 
 }  // namespace curlew

@@ -110,6 +110,20 @@ void StampIndex::add_late_change(const StreamInterval& interval) {
   }
 }
 
+void StampIndex::add_run(std::uint32_t run_id) {
+  runs.push_back({run_id, sequence_number + 1});
+  if (runs.size() > kMaxPublisherRunCount) {
+    runs.erase(runs.begin());
+  }
+}
+
+std::optional<std::uint32_t> StampIndex::find_run_id(std::uint64_t number) const {
+  const auto run = std::find_if(runs.rbegin(), runs.rend(), [number](const PublisherRun& other) {
+    return other.first_sequence_number <= number;
+  });
+  return run != runs.rend() ? std::optional(run->id) : std::nullopt;
+}
+
 bool StampIndex::has_page(std::int64_t page_number) const {
   const auto run = std::ranges::lower_bound(pages, page_number, {}, &PageRun::last);
   return run != pages.end() && run->first <= page_number;

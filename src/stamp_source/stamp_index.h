@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -22,6 +23,7 @@ inline constexpr const char* kListingName = "listing";
 inline constexpr std::size_t kMaxIndexFileSize = std::size_t{1} << 20;
 inline constexpr std::int64_t kPageCellCount = 300;
 inline constexpr std::size_t kMaxLateChangeCount = 32;
+inline constexpr std::size_t kMaxPublisherRunCount = 32;
 
 /// These round down, and get_cell_interval() saturates.
 [[nodiscard]] std::int64_t get_cell_number(std::int64_t time_ns);
@@ -64,6 +66,15 @@ struct PageRun {
   auto operator<=>(const PageRun&) const = default;
 };
 
+/// Consecutive listings that a publisher wrote without a restart or a long pause. After a rollback,
+/// the sequence numbers repeat, but in another run.
+struct PublisherRun {
+  std::uint32_t id = 0;  ///< Random, and not 0.
+  std::uint64_t first_sequence_number = 0;
+
+  bool operator==(const PublisherRun&) const = default;
+};
+
 /// The contents of the listing. A page uses `version.index_id`, `sequence_number` and `files`.
 struct StampIndex {
   ListingVersion version;
@@ -76,10 +87,16 @@ struct StampIndex {
   std::vector<StreamInterval> gaps;
   std::vector<LateChange> late_changes;
   std::map<StampFileId, IndexedFile> files;
+  std::vector<PublisherRun> runs;  ///< The latest ones, in order.
 
   // These keep their lists sorted and short, by uniting the oldest elements.
   void add_gap(const StreamInterval& interval);
   void add_late_change(const StreamInterval& interval);
+
+  /// Begins a run with the next listing.
+  void add_run(std::uint32_t run_id);
+  /// Returns std::nullopt if the listing with `number` precedes all of `runs`.
+  [[nodiscard]] std::optional<std::uint32_t> find_run_id(std::uint64_t number) const;
 
   [[nodiscard]] bool has_page(std::int64_t page_number) const;
   void add_page(std::int64_t page_number);

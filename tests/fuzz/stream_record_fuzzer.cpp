@@ -38,6 +38,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   fuzz_record<SliceManifest>({data, size});
   fuzz_record<MergerStatus>({data, size});
   fuzz_record<StreamSettings>({data, size});
+  fuzz_record<StreamObservations>({data, size});
   if (const auto sources = parse_source_list(view_as_text({data, size}), "input")) {
     const StreamSettings settings{.grid = {1}, .sources = *sources};
     require_invariant(check_settings_change(settings, settings) &&

@@ -40,6 +40,7 @@ TEST(StreamRecordTest, ReadsVersion1AndRejectsDamage) {
   check_fixture("manifest-v1", sample_manifest);
   check_fixture("status-v1", sample_status);
   check_fixture("settings-v1", sample_settings);
+  check_fixture("observations-v1", StreamObservations{{{"a", {{{7, 8, 9}}, {5, 6}}}, {"b"}}});
 }
 
 class SliceStoreTest : public testing::Test {

@@ -285,12 +285,13 @@ class SnapshotTest : public PublisherTest {
     restart_publisher(get_time_ns(7));
     publish(get_time_ns(8));
   }
+
+  Result<SourceListing> list_source() {
+    return sources_->list_sources(std::array{std::size_t{0}}, {}, {}, get_distant_deadline())[0];
+  }
 };
 
 TEST_F(SnapshotTest, RunningMergerRefusesTheSourceUntilItHasANewIndex) {
-  const auto list_source = [this] {
-    return sources_->list_sources(std::array{std::size_t{0}}, {}, {}, get_distant_deadline())[0];
-  };
   for (int second = 9; second < 20; ++second) {
     const auto listing = list_source();
     ASSERT_FALSE(listing);
@@ -303,10 +304,29 @@ TEST_F(SnapshotTest, RunningMergerRefusesTheSourceUntilItHasANewIndex) {
   EXPECT_TRUE(list_interval(get_second(6)).has_gap);
 }
 
-// Asserts the symptom of journal/bug-stream-source-snapshot.md.
-TEST_F(SnapshotTest, RestartedMergerTakesTheLostTimeAsIdle) {
+TEST_F(SnapshotTest, RestartedMergerRefusesTheSourceAfterItsSequenceNumberHasCaughtUp) {
+  for (int second = 9; second < 20; ++second) {
+    publish(get_time_ns(second));
+  }
+  const SourceObservations observations = sources_->get_observations(0);
   sources_ = SourceSet::create({get_path()}, {}).value();
-  EXPECT_TRUE(list_interval(get_second(6)).is_complete(get_second(6)));
+  sources_->add_observations(0, observations);
+  EXPECT_THAT(list_source().error().message, HasSubstr("rolled back"));
+}
+
+TEST_F(PublisherTest, RestartOrLongPauseBeginsARun) {
+  const auto count_runs = [this] {
+    const FileDescriptor file = open_file(get_path("curlew-index/listing"), O_RDONLY).value();
+    return decode_stamp_index(read_prefix(file, kMaxIndexFileSize, "").value()).value().runs.size();
+  };
+  publish(get_time_ns(1));
+  publish(get_time_ns(6));
+  EXPECT_EQ(count_runs(), 1U);
+  publish(get_time_ns(12));
+  EXPECT_EQ(count_runs(), 2U);
+  restart_publisher();
+  publish(get_time_ns(12));
+  EXPECT_EQ(count_runs(), 3U);
 }
 
 TEST_F(PublisherTest, EventInTheFarFutureDoesNotExtendAGap) {
@@ -441,10 +461,17 @@ StampIndex make_example_index(const std::string& name) {
   return index;
 }
 
-TEST(IndexCodecTest, ReadsAndWritesVersion1) {
-  const Bytes bytes = read_fixture("stamp_source/fixtures/listing-1");
-  EXPECT_EQ(decode_stamp_index(bytes).value(), make_example_index("feed.stamps"));
-  EXPECT_EQ(encode_stamp_index(make_example_index("feed.stamps")), bytes);
+TEST(IndexCodecTest, ReadsVersion1) {
+  EXPECT_EQ(decode_stamp_index(read_fixture("stamp_source/fixtures/listing-1")).value(),
+            make_example_index("feed.stamps"));
+}
+
+TEST(IndexCodecTest, ReadsAndWritesVersion2) {
+  StampIndex expected = make_example_index("feed.stamps");
+  expected.runs = {{300, 1}, {5, 8}};
+  const Bytes bytes = read_fixture("stamp_source/fixtures/listing-2");
+  EXPECT_EQ(decode_stamp_index(bytes).value(), expected);
+  EXPECT_EQ(encode_stamp_index(expected), bytes);
 }
 
 TEST(IndexCodecTest, RejectsEveryChangedByte) {

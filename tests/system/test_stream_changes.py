@@ -161,6 +161,42 @@ def test_file_is_kept_until_the_publisher_has_left_it(stream: DirectoryStream) -
     assert stream.run_command("follow", *stream.merger_options, "--to", end_ns).returncode == 0
 
 
+@pytest.mark.parametrize("has_empty_disk", [False, True])
+def test_restarted_merger_rejects_a_host_that_was_rolled_back(
+    stream: DirectoryStream, has_empty_disk: bool
+) -> None:
+    def follow_until(end_ns: int, *arguments: object) -> subprocess.CompletedProcess[str]:
+        return stream.run_command("follow", *stream.merger_options, "--to", end_ns, *arguments)
+
+    listing, snapshot = stream.directory / "a/curlew-index/listing", stream.directory / "snapshot"
+    stream.start_publishers()
+    stream.start_mergers()
+    stream.wait_for_states(["complete"] * 20)
+    stream.kill_process("a")
+    snapshot.hardlink_to(listing)  # A snapshot of the block device preserves the inode.
+    stream.start_publishers("a")
+    assert follow_until(time.time_ns() + 2 * SECOND_NS).returncode == 0
+    for name in ("merger0", "merger1", "a"):
+        stream.kill_process(name)
+    lost_ns = (time.time_ns() // SECOND_NS + 1) * SECOND_NS  # Merger 0 owns its slice.
+    snapshot.replace(listing)
+    if has_empty_disk:
+        (stream.directory / "merger0").rename(stream.directory / "old-merger0")
+    stream.start_publishers("a")
+    wait_until(lambda: time.time_ns() > lost_ns + 4 * SECOND_NS, "higher sequence numbers")
+    for index in (0, 1):
+        stream.start_merger(index)
+        options = ["--from", lost_ns + index * SLICE_NS, "--sealed", "--format=manifests"]
+        lines = follow_until(lost_ns + (index + 1) * SLICE_NS, *options).stdout.splitlines()
+        assert json.loads(lines[-1])["missing_sources"] == ["a"]
+    stream.kill_process("a")
+    listing.parent.rename(stream.directory / "old-index")
+    stream.start_command("a", "--runtime-dir", stream.runtime_directory, "publish", "a")
+    result = follow_until(lost_ns + SLICE_NS, "--from", lost_ns)
+    assert result.returncode == 1
+    assert "no longer have its events: a;" in result.stderr
+
+
 def test_two_locations_of_one_merger_are_not_two_copies(stream: DirectoryStream) -> None:
     stream.write_file("a/feed.stamps", [stream.start_ns + 100_000_000])
     stream.start_publishers()

@@ -1,0 +1,38 @@
+# Detecting a host's rollback to a snapshot
+
+## The problem
+
+A snapshot of a block device preserves inodes and birth times. To the publisher, a rollback therefore equals a power loss at the time of the snapshot, and it
+continues its index. Only a merger could tell, from a sequence number that had decreased, and it kept that number in memory. After a restart it took the lost
+time as idle, and called slices complete that lacked the host's events. A review found this.
+
+## The invariant
+
+*Each accepted listing descends from every listing of its index that a merger observed earlier.* An index that breaks the rule is rejected for good, so slices
+are sealed until the operator starts a new index, whose past is a gap. An index that was replaced is rejected too, because a second rollback can bring it back.
+
+## Options
+
+These were compared on paper.
+
+| Option | Result |
+| --- | --- |
+| A gap for every reboot | It needs no state, but each reboot would stop every reader without `--accept-gaps`. It also misses a snapshot that includes the memory. |
+| Compare the listing with the manifests' offsets | No new format. It misses a host that was idle while the mergers still saw it. |
+| The sequence number in each manifest | It misses the rollback once the number has caught up, which takes only as long as the lost time. A merger would also have to find its newest manifest, and its peers'. |
+| Sequence numbers from the clock | One estimate that is far ahead disables the check. |
+| **Runs in the listing, and a file of observations on each merger** | Chosen |
+
+The publisher begins a run with a random identifier at each start and after each pause of 5 s. The listing names its last 32 runs, which made it version 2. A sequence
+number and its run identify a listing on any later day. A merger syncs its observations before a revision becomes visible, and reads one peer's twice a second.
+The manifests are unchanged.
+
+A merger records the predecessor of each listing that it reads, because a power loss can undo the rename of the newest one.
+
+`RollbackDetectorTest` runs 3,000 random histories of snapshots, power losses, new indexes, restarts and exchanges against the true descent of each listing.
+It requires both that every observed rollback is rejected and that nothing else is. A system test restarts real mergers, one with an empty disk.
+
+## What remains
+
+If no merger read the host between the snapshot and the rollback, every byte that exists afterwards is the same as after a power loss. No design can tell
+the two apart, short of the gap for every reboot. The manual therefore still asks for `curlew-index` to be deleted after a rollback.

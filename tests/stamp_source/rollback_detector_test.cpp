@@ -1,0 +1,144 @@
+#include "stamp_source/rollback_detector.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+#include <set>
+
+namespace curlew {
+namespace {
+
+/// A host's listing, with the ground truth of its descent.
+struct ModelListing {
+  StampIndex index;
+  std::vector<int> ancestor_ids;  ///< Of its index, in order. The last one is its own.
+};
+
+class RollbackModel {
+ public:
+  explicit RollbackModel(std::uint32_t seed) : random_(seed) {
+    replace_index();
+    snapshot_ = listing_;
+  }
+
+  void run_step(int& rejection_count) {
+    Observer& observer = observers_[random_() % observers_.size()];
+    switch (random_() % 12) {
+      case 0:
+        snapshot_ = listing_;
+        return;
+      case 1:
+        if (random_() % 4 == 0) {
+          listing_ = snapshot_;
+          publish_listing(true);
+        }
+        return;
+      case 2:  // A power loss undoes a listing that a merger has seen.
+        if (const ModelListing durable = listing_; random_() % 2 == 0) {
+          publish_listing(random_() % 2 == 0);
+          check_listing(observer, rejection_count);
+          listing_ = durable;
+        }
+        return publish_listing(true);
+      case 3:
+        if (random_() % 8 == 0) {
+          replace_index();
+        }
+        return;
+      case 4:  // A merger restarts.
+      {
+        const SourceObservations stored = std::exchange(observer.detector, {}).get_observations();
+        return observer.detector.add_observations(stored, advance_time());
+      }
+      case 5: {
+        const Observer peer = observers_[random_() % observers_.size()];
+        observer.detector.add_observations(peer.detector.get_observations(), advance_time());
+        observer.durable_ids.insert(peer.durable_ids.begin(), peer.durable_ids.end());
+        observer.rejected_ids.insert(peer.rejected_ids.begin(), peer.rejected_ids.end());
+        return;
+      }
+      case 6:
+      case 7:
+        return check_listing(observer, rejection_count);
+      default:
+        return publish_listing(false);
+    }
+  }
+
+ private:
+  struct Observer {
+    RollbackDetector detector;
+    std::set<std::pair<std::uint64_t, int>> durable_ids;  ///< With their index identifiers.
+    std::set<std::uint64_t> rejected_ids;
+  };
+
+  SteadyTime advance_time() { return now_ += std::chrono::seconds{1}; }
+
+  void publish_listing(bool begins_run) {
+    if (begins_run) {
+      listing_.index.add_run(++last_id_);
+    }
+    ++listing_.index.sequence_number;
+    listing_.ancestor_ids.push_back(++last_id_);
+  }
+
+  void replace_index() {
+    listing_ = {{.version = {.index_id = static_cast<std::uint64_t>(++last_id_)}}, {++last_id_}};
+    publish_listing(true);
+  }
+
+  void check_listing(Observer& observer, int& rejection_count) {
+    const std::uint64_t index_id = listing_.index.version.index_id;
+    for (const auto& [observed_index_id, id] : observer.durable_ids) {
+      if (observed_index_id == index_id && std::ranges::count(listing_.ancestor_ids, id) == 0) {
+        observer.rejected_ids.insert(index_id);
+      }
+    }
+    const bool is_valid = !observer.rejected_ids.contains(index_id);
+    const SteadyTime request_time = advance_time();
+    ASSERT_EQ(
+        observer.detector.check_listing(listing_.index, request_time, advance_time()).has_value(),
+        is_valid);
+    rejection_count += is_valid ? 0 : 1;
+    if (is_valid) {
+      observer.durable_ids.emplace(index_id, listing_.ancestor_ids.end()[-2]);
+      for (const auto& [observed_index_id, id] : observer.durable_ids) {
+        if (observed_index_id != index_id) {
+          observer.rejected_ids.insert(observed_index_id);
+        }
+      }
+    }
+  }
+
+  std::mt19937 random_;
+  ModelListing listing_;
+  ModelListing snapshot_;
+  std::array<Observer, 3> observers_;
+  int last_id_ = 0;
+  SteadyTime now_;
+};
+
+TEST(RollbackDetectorTest, RejectsExactlyTheIndexesThatLostAnObservedListingOrWereReplaced) {
+  int rejection_count = 0;
+  for (std::uint32_t seed = 0; seed < 3000 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    RollbackModel model(seed);
+    for (int step = 0; step < 100; ++step) {
+      model.run_step(rejection_count);
+    }
+  }
+  EXPECT_GT(rejection_count, 1000);
+}
+
+TEST(RollbackDetectorTest, AcceptsAnOlderListingThatWasRequestedEarlier) {
+  const auto get_time = [](int second) { return SteadyTime{std::chrono::seconds{second}}; };
+  const StampIndex older{.version = {1}, .sequence_number = 5};
+  RollbackDetector detector;
+  detector.add_observations({.listings = {{1, 0, 9}, {2, 0, 1}}}, get_time(2));
+  EXPECT_TRUE(detector.check_listing(older, get_time(1), get_time(3)));
+  EXPECT_TRUE(detector.get_observations().rejected_index_ids.empty());
+  EXPECT_FALSE(detector.check_listing(older, get_time(4), get_time(5)));
+}
+
+}  // namespace
+}  // namespace curlew
