@@ -152,5 +152,25 @@ TEST_P(RouteSelectionTest, PairsRemoveTheWakeupDelayUnlessTheRateIsFixed) {
   EXPECT_NEAR(request_count, 6 * 300, 6);
 }
 
+TEST_P(RouteSelectionTest, PairsStopDuringADetourAndResumeAfterIt) {
+  wakeup_delay = 15us;
+  member_delays.fill(10us);
+  synchronize_host();
+  const double paired_bound_us = measure_bound_us(5min);
+  ASSERT_NEAR(request_count, 6 * 600, 12);
+
+  member_delays.fill(1500us);
+  run_for(5min);
+  request_count = 0;
+  run_for(10min);
+  EXPECT_NEAR(request_count, 6 * 605, 12);  // With trial pairs.
+
+  member_delays.fill(10us);
+  run_for(1min);
+  // Single requests would add `wakeup_delay`.
+  EXPECT_LT(measure_bound_us(2min), paired_bound_us + 5);
+  EXPECT_NEAR(request_count, 6 * 240, 12);
+}
+
 }  // namespace
 }  // namespace curlew

@@ -7,19 +7,25 @@ namespace curlew {
 /// Decides whether a poll sends a second request as soon as the first is answered. That request
 /// finds the host and the server awake.
 ///
-/// Invariant: polls are pairs while the second round trip is shorter on average. Otherwise a trial
-/// pair follows after a gap that doubles up to kMaxTrialGap polls.
+/// Invariant: polls are pairs while the round trip is under kMaxRoundTripUs and the second one is
+/// shorter on average. Otherwise a trial pair follows after a gap that doubles up to kMaxTrialGap
+/// polls. The average ignores longer round trips, so it applies again as soon as a detour ends.
 class PairPolicy {
  public:
-  [[nodiscard]] bool is_beneficial() const { return mean_gain_us_ > kMinGainUs; }
+  [[nodiscard]] bool is_beneficial() const {
+    return last_round_trip_us_ < kMaxRoundTripUs && mean_gain_us_ > kMinGainUs;
+  }
   [[nodiscard]] bool is_pair_due() const { return is_beneficial() || single_count_ >= trial_gap_; }
+
+  /// Call for each exchange.
+  void record_round_trip(double round_trip_us) { last_round_trip_us_ = round_trip_us; }
 
   void record_poll(bool is_pair) {
     single_count_ = is_pair ? 0 : std::min(single_count_ + 1, kMaxTrialGap);
   }
 
   void add_pair(double first_round_trip_us, double second_round_trip_us) {
-    if (second_round_trip_us < kMaxRoundTripUs) {
+    if (std::max(first_round_trip_us, second_round_trip_us) < kMaxRoundTripUs) {
       const double gain_us = first_round_trip_us - second_round_trip_us;
       pair_count_ = std::min(pair_count_ + 1, kMaxAveragedPairCount);
       mean_gain_us_ += (std::clamp(gain_us, -kMaxGainUs, kMaxGainUs) - mean_gain_us_) / pair_count_;
@@ -31,11 +37,13 @@ class PairPolicy {
   static constexpr double kMinGainUs = 4;
   /// Larger differences come from queues.
   static constexpr double kMaxGainUs = 30;
-  /// A slower exchange gives no answer, and the jitter of its queue would pass for a gain.
+  /// A host goes back to sleep during a longer round trip, and the jitter of a queue would pass for
+  /// a gain. Both requests of a pair meet the same queue, so single polls sample it twice as often.
   static constexpr double kMaxRoundTripUs = 2000;
   static constexpr int kMaxAveragedPairCount = 64;
   static constexpr int kMaxTrialGap = 128;
 
+  double last_round_trip_us_ = 0;
   double mean_gain_us_ = 0;
   int pair_count_ = 1;
   int single_count_ = 0;

@@ -104,6 +104,7 @@ void PathPoller::add_exchange(std::uint64_t request_index, const Exchange& excha
   const PollSample sample = make_poll_sample(exchange, estimate);
   is_bound_sufficient_ = sample.is_bound_sufficient();
   request->round_trip_us = sample.get_round_trip_us();
+  pair_policy_.record_round_trip(*request->round_trip_us);
   if (const Request* const first = find_request(request_index - 1);
       request->kind == RequestKind::kFollowUp && first != nullptr &&
       first->kind != RequestKind::kFollowUp && first->round_trip_us) {
