@@ -53,6 +53,10 @@ class Daemon final : private HostActions {
   [[nodiscard]] bool shut_down(SteadyTime deadline);
 
  private:
+  /// The status is written at the first wake-up after this interval, so it needs no timer.
+  static constexpr Duration kStatusInterval = std::chrono::seconds{1};
+  static constexpr Duration kMaxPollTimeout = kMaxStatusInterval - kStatusInterval;
+
   void send_packet(std::size_t server_index, FlowId flow_id, ByteView packet) override;
   void read_hardware_clock(std::size_t server_index, const PhcRequest& request) override;
   void start_save(ByteView encoded_calibration) override;

@@ -209,6 +209,8 @@ bool Host::accept_time_jump(const std::string& operator_name, CounterTicks now) 
 
 const HostProgress& Host::get_progress() const { return state_->progress; }
 
+const CounterScale& Host::get_counter_scale() const { return state_->timekeeper.get_scale(); }
+
 bool Host::is_server_refusing(std::size_t server_index) const {
   return state_->servers.get_server(server_index).backoff.is_refused();
 }

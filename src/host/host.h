@@ -11,6 +11,7 @@
 #include "common/byte_stream.h"
 #include "common/result.h"
 #include "host/calibration_store.h"
+#include "host/counter_scale.h"
 #include "host/host_observer.h"
 #include "host/host_settings.h"
 #include "host/host_status.h"
@@ -115,6 +116,8 @@ class Host {
   void set_fed_reference_id(std::size_t server_index, std::uint32_t reference_id);
 
   [[nodiscard]] const HostProgress& get_progress() const;
+  /// Returns the scale of the CounterTime values that the host reports. It never changes.
+  [[nodiscard]] const CounterScale& get_counter_scale() const;
   [[nodiscard]] const PollScheduler& get_poll_scheduler() const;
 
   /// Allocates, and asks the estimator for diagnostics: not for the packet path.
