@@ -67,5 +67,17 @@ TEST_P(SimulatedPtpSourceTest, FollowsLeapSecond) {
 
 INSTANTIATE_TEST_SUITE_P(Kinds, SimulatedPtpSourceTest, testing::Values("ptp", "phc"));
 
+/// A hardware clock has no network path.
+class SimulatedPtpPathTest : public SimulatedPtpSourceTest {};
+
+TEST_P(SimulatedPtpPathTest, KeepsItsRegularPollsBehindALongQueue) {
+  const Score score = score_site(
+      "{at = '1m', duration = '170s', kind = 'congestion', servers = ['third'], "
+      "utilization = 0.9, queue_mean = '300ms'}");
+  EXPECT_EQ(score.fleet.bound_within_100us, 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Kinds, SimulatedPtpPathTest, testing::Values("ptp"));
+
 }  // namespace
 }  // namespace curlew
