@@ -124,3 +124,28 @@ What still breaks:
 
 On one seed with 24 hosts, 3 of the 40 runs of the 4,000-host scenarios lose over half a point of some share. On eight new seeds those shares change by +0.36 ± 0.32
 (`default-site-reroute-step`, recorded), +0.48 ± 0.63 (`lrd-queues-reroute-slow`, recorded) and -0.10 ± 0.22 (`coalescing-timer`, bounds within 100 us), so the losses are within the noise.
+
+## Why two mechanisms remain
+
+The goal was one invariant in place of `PollRateController`'s limit, `RequestLimiter` and the exception for PTP. Each part was switched off in turn, and the tests of polling were run unchanged.
+
+| Without | Result | Why the limiter does not cover it |
+| --- | --- | --- |
+| The controller's halving after replies of over 20 ms | A path of 20 ms gets 6.3 requests a second, not 1.01. A server with a capacity of 1.4 gets 1.14, not 1.005. With a capacity of 6, the host loses its answer. | It reacts to growth, not to size, and probes again at once |
+| The controller's halving after losses | A server that drops extra requests gets 1.99 a second, not 1.02 | Loss alone must not shed regular polls |
+| The exception for PTP | After 170 s of a 300 ms queue, 41% of the next 6 minutes' bounds are within 100 us, not 100% | A PTP server limits its load by its grants, so shedding its regular polls only costs bounds |
+
+The two mechanisms decide different things. The controller withdraws *optional* requests on weak evidence, and for up to an hour, because a wrong decision costs only a slightly wider bound.
+The limiter withdraws *necessary* requests, so it needs strong evidence and must recover soon. One threshold and one recovery time fail either the rows above or
+`LongRouteAndLossCostNothing`. One class with both sets of rules would have every case that the two have. So both stay, each with its own invariant.
+The exception for PTP had no test, and now has `KeepsItsRegularPollsBehindALongQueue`.
+
+A server that stalls for 1 to 5 s about every 20 s is taken for an overloaded one. Real daemons then polled it once in 15 to 47 s, and their bounds grew from 45 to between 150 and 190 us.
+A stall and a queue that the fleet has drained both show as a late reply and then prompt ones. Fast recovery for servers whose load is unmeasured is untried; it would also apply to a fleet that starts in overload.
+
+## Details of the limiter
+
+- With evidence of load, the growth that counts is 1.8 ms at two requests a second. It is 1 ms if the server's timestamps show the wait. Above three requests a second, two replies in a row must be late.
+- A halving is evidence of load for 256 replies. A limit that the host does not use decays to 1.25 times what it uses.
+- If the service time is over 5 us, the host reacts up to 4 s later, so that the whole fleet sees the queue. After a long queue it then keeps the lower limit for up to 256 s.
+- If the server is known to be idle, each reply within 5 ms raises a rate of under one request a second by half.

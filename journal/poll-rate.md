@@ -126,3 +126,12 @@ Correlated queues fake that fall on some paths, which is the loss in the second 
 Two overloads of 70 s within an hour looked like a server's policy, and held the interval at 64 s for an hour: 65% of
 probes were answered. A limit now counts as a policy only if the previous interval ends it, and the interval halves with
 each reply in place of every fourth. That gave 97.3%.
+
+## Details of the schedule
+
+- An unanswered extra request replaces the next regular one, unless the path has recently lost packets. The trial of half the rate starts after 16 held requests.
+- While too few servers give usable replies for an answer, each of them causes only one short round.
+- The pauses that tell a silent rate limit from an outage last 2, 4, 8 and 16 intervals, at different times for each server, and once in each silence 32 and 64 intervals.
+  In the second silence of a series the host pauses after only two lost requests, so that outages of similar length do not count. Three lost requests that end without a pause end the series, and so does a loss of over 35%.
+- The page is updated after every exchange in the first 20 s, while the bound is within about 0.2 s of reaching 1 ms, and while the quorum is about to go stale. A bound within 3 s of
+  that limit is updated before half of its remaining time has passed, and one that is too wide to answer every 0.9 s. An end of 35 to 150 us that narrows by 4 us is published at once.
