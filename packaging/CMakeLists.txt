@@ -110,12 +110,15 @@ It polls NTP servers and never sets the system clock.")
 set(CPACK_DEBIAN_PRODUCT_PACKAGE_DEPENDS "python3 (>= 3.11), systemd | systemd-standalone-sysusers")
 # NTS uses the system's store unless nts_trusted_certificates is set.
 set(CPACK_DEBIAN_PRODUCT_PACKAGE_RECOMMENDS ca-certificates)
-file(GLOB CPACK_DEBIAN_PRODUCT_PACKAGE_CONTROL_EXTRA debian/*)
+file(GLOB CPACK_DEBIAN_PRODUCT_PACKAGE_CONTROL_EXTRA CONFIGURE_DEPENDS debian/*)
+set(check_program ${CMAKE_CURRENT_BINARY_DIR}/check-config)
+list(APPEND CPACK_DEBIAN_PRODUCT_PACKAGE_CONTROL_EXTRA ${check_program})
 
 set(CPACK_DEBIAN_BENCH_DESCRIPTION
     "curlew-bench scores Curlew against ground truth, with simulated or real
 daemons under network, server and disk faults.")
 set(CPACK_DEBIAN_BENCH_PACKAGE_DEPENDS "curlew (= ${PROJECT_VERSION})")
+set(CPACK_DEBIAN_BENCH_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_SOURCE_DIR}/debian/preinst ${check_program})
 # Before 0.2.0, the package curlew had the bench's files.
 set(CPACK_DEBIAN_BENCH_PACKAGE_BREAKS "curlew (<< 0.2.0)")
 set(CPACK_DEBIAN_BENCH_PACKAGE_REPLACES "curlew (<< 0.2.0)")

@@ -1,8 +1,8 @@
 #!/usr/bin/env bash
 # Usage: build-releases.sh [TARGET...]
 # Builds the daemon and the library of earlier releases from the Git history, in build/releases.
-# tests/system/test_upgrade.py runs them. With TARGETs, which may be benchmarks, it also builds those
-# of the latest release, and no other release.
+# tests/system/test_upgrade.py runs them, and tests/install packages the latest release's programs.
+# With TARGETs, which may be benchmarks, it also builds those of the latest release, and no other release.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -21,6 +21,7 @@ if (($# > 0)); then
 fi
 for version in "${versions[@]}"; do
   directory=build/releases/$version
+  [[ $version != "${versions[-1]}" ]] || targets+=(curlewctl curlew-server)
   mkdir -p "$directory"
   git archive "${commits[$version]}" | tar --extract --directory "$directory"
   cmake -S "$directory" -B "$directory/build" -G Ninja --log-level=WARNING "${options[@]}" >&2

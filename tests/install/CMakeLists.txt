@@ -3,11 +3,15 @@ if(CURLEW_SANITIZERS)
   return()
 endif()
 
-foreach(origin package clone git_url)
-  add_test(NAME install.${origin}
-           COMMAND /usr/bin/python3 -B -m pytest -q -p no:cacheprovider -k from_${origin}
-                   ${CMAKE_CURRENT_SOURCE_DIR}/test_install.py)
-  set_tests_properties(install.${origin} PROPERTIES LABELS install TIMEOUT 3000 PROCESSORS 2
+function(curlew_add_install_test name file keyword)
+  add_test(NAME install.${name} COMMAND /usr/bin/python3 -B -m pytest -q -p no:cacheprovider
+                                        -k ${keyword} ${CMAKE_CURRENT_SOURCE_DIR}/${file})
+  set_tests_properties(install.${name} PROPERTIES LABELS install TIMEOUT 3000 PROCESSORS 2 COST 100
     ENVIRONMENT
     "CURLEW_BUILD_DIRECTORY=${PROJECT_BINARY_DIR};PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/system")
+endfunction()
+
+foreach(origin package clone git_url)
+  curlew_add_install_test(${origin} test_install.py from_${origin})
 endforeach()
+curlew_add_install_test(systemd test_systemd.py test_)

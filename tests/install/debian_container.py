@@ -1,0 +1,133 @@
+"""Boots a minimal Debian with its own systemd, which cannot set the clock or use the network."""
+
+import contextlib
+import os
+import platform
+import shutil
+import signal
+import subprocess
+import tempfile
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import pytest
+from programs import SOURCE_DIRECTORY, Process, run_program, start_process, wait_until
+
+DROPPED_CAPABILITIES = "-sys_time,-sys_module,-sys_boot,-sys_rawio,-syslog,-wake_alarm"
+NAMESPACES = ["--pid", "--mount", "--uts", "--ipc", "--cgroup"]
+
+
+def find_own_cgroup() -> Path | None:
+    mounts = run_program("/usr/bin/findmnt", "-n", "-t", "cgroup2", "-o", "TARGET").stdout.split()
+    path = Path("/proc/self/cgroup").read_text().partition("0::/")[2].strip()
+    return Path(mounts[0], path) if mounts else None
+
+
+def can_boot_container() -> bool:
+    cgroup = find_own_cgroup()
+    return (
+        platform.freedesktop_os_release()["ID"] == "debian"
+        and bool(cgroup and os.access(cgroup, os.W_OK))
+        and run_program("/usr/bin/unshare", *NAMESPACES, "--net", "--fork", "true").returncode == 0
+    )
+
+
+requires_container = pytest.mark.skipif(
+    not can_boot_container(), reason="needs root on Debian, namespaces and a writable cgroup v2"
+)
+
+
+def create_base_root(directory: Path) -> None:
+    """Installs only apt and systemd, so that a package's missing dependency shows."""
+    result = run_program(
+        SOURCE_DIRECTORY / "build/tools/usr/bin/mmdebstrap",
+        *("--mode=root", "--variant=apt", "--include=systemd", "--dpkgopt=force-unsafe-io"),
+        *("--skip=cleanup/apt/lists", platform.freedesktop_os_release()["VERSION_CODENAME"]),
+        directory,
+    )
+    assert result.returncode == 0, result.stderr
+    # apt resolves its mirror as this machine does.
+    shutil.copy("/etc/hosts", directory / "etc")
+
+
+class Container:
+    """The root file system persists across boots. /run does not."""
+
+    def __init__(self, base_root: Path, directory: Path, cgroup: Path) -> None:
+        self._arguments = [Path(__file__).with_name("boot_container.sh"), base_root, directory]
+        self._cgroup = cgroup
+        self._process: Process | None = None
+        self._init_id = 0
+
+    def boot(self) -> None:
+        self._process = start_process(
+            ["sh", "-ec", 'echo 0 >"$0/cgroup.procs"; exec "$@"', self._cgroup]
+            + ["unshare", *NAMESPACES, "--net", "--kill-child", *self._arguments],
+            env=os.environ | {"DROPPED_CAPABILITIES": DROPPED_CAPABILITIES},
+            stdin=subprocess.DEVNULL,
+        )
+        children = Path(f"/proc/{self._process.pid}/task/{self._process.pid}/children")
+        self._init_id = int(wait_until(children.read_text, "the container's first process"))
+        # Until then, the process may still have this machine's root.
+        wait_until(lambda: Path(f"/proc/{self._init_id}/comm").read_text() == "systemd\n", "init")
+        wait_until(
+            lambda: self.try_shell("systemctl is-system-running").stdout == "running\n", "the boot"
+        )
+
+    def shut_down(self, is_crash: bool) -> None:
+        if self._process:
+            # systemd takes SIGRTMIN + 4 for a request to power off.
+            os.kill(self._init_id, signal.SIGKILL if is_crash else signal.SIGRTMIN + 4)
+            self._process.wait(120)
+            self._process = None
+        for directory, _, _ in os.walk(self._cgroup, topdown=False):
+            if Path(directory) != self._cgroup:
+                os.rmdir(directory)
+
+    def get_path(self, path: str) -> Path:
+        """Returns the path at which this process sees the container's `path`."""
+        return Path(f"/proc/{self._init_id}/root{path}")
+
+    def write_file(self, path: str, text: str) -> None:
+        self.get_path(path).parent.mkdir(parents=True, exist_ok=True)
+        self.get_path(path).write_text(text)
+
+    def wrap_script(self, script: str, has_own_network: bool = True) -> list[str]:
+        return [
+            *("/usr/bin/nsenter", f"--target={self._init_id}", *NAMESPACES),
+            *(["--net"] if has_own_network else []),
+            *("env", "-i", "PATH=/usr/sbin:/usr/bin", "DEBIAN_FRONTEND=noninteractive"),
+            *("setpriv", f"--bounding-set={DROPPED_CAPABILITIES}", "sh", "-ec", script),
+        ]
+
+    def try_shell(self, script: str, **options: Any) -> subprocess.CompletedProcess[str]:
+        return run_program(*self.wrap_script(script, **options), stdin=subprocess.DEVNULL)
+
+    def run_shell(self, script: str) -> str:
+        """Requires success, and returns the standard output."""
+        result = self.try_shell(script)
+        assert result.returncode == 0, result.stdout + result.stderr
+        return result.stdout.strip()
+
+    def install_packages(self, *packages: Path) -> subprocess.CompletedProcess[str]:
+        """Runs apt, which gets the dependencies through this machine's network."""
+        paths = [f"/srv/{package.name}" for package in packages]
+        for package, path in zip(packages, paths, strict=True):
+            shutil.copy(package, self.get_path(path))
+        return self.try_shell(
+            f"apt-get install -qy --no-install-recommends --allow-downgrades {' '.join(paths)} 2>&1",
+            has_own_network=False,
+        )
+
+
+@contextlib.contextmanager
+def start_container(base_root: Path, directory: Path) -> Iterator[Container]:
+    cgroup = Path(tempfile.mkdtemp(prefix="curlew-test-", dir=find_own_cgroup()))
+    container = Container(base_root, directory, cgroup)
+    try:
+        container.boot()
+        yield container
+    finally:
+        container.shut_down(is_crash=True)
+        cgroup.rmdir()

@@ -1,0 +1,299 @@
+"""apt installs and upgrades the packages on a minimal Debian, whose systemd runs the units."""
+
+import contextlib
+import csv
+import json
+import shutil
+import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import pytest
+from checked_readers import CheckedReaders
+from debian_container import Container, create_base_root, requires_container, start_container
+from programs import BUILD_DIRECTORY, Process, run_program, start_program, wait_until
+from test_install import run_tool
+from test_upgrade import RELEASE_DIRECTORY, build_previous_reader, requires_releases
+
+pytestmark = requires_container
+
+PREVIOUS_VERSION = "0.5.0"
+CONFIG_PATH = "/etc/curlew/curlewd.toml"
+CONFIG = "".join(f'[[server]]\naddress = "127.0.1.{index}"\n' for index in (1, 2, 3))
+# An upgrade does not restart this unit.
+TEST_SERVER_UNIT = """
+[Service]
+ExecStart=curlew-server --local --threads 1 --max-error 1us --listen 127.0.1.%i
+[Install]
+WantedBy=multi-user.target
+"""
+# Appends an event each millisecond until its input ends. Prints the counts of all events, and of
+# those without a time.
+WRITER_SCRIPT = """
+import curlew, select, sys
+clock = curlew.Clock()
+event_count = unanswered_count = 0
+with curlew.StampWriter(sys.argv[1], max_file_age_ns=2_000_000_000) as writer:
+    print("started", flush=True)
+    while not select.select([sys.stdin], [], [], 0.001)[0]:
+        stamp = clock.now()
+        writer.append_stamp(stamp, event_count)
+        event_count += 1
+        unanswered_count += stamp is None
+print(event_count, unanswered_count)
+"""
+
+
+@pytest.fixture(scope="module")
+def base_root(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Path]:
+    directory = tmp_path_factory.mktemp("debian") / "root"
+    create_base_root(directory)
+    yield directory
+    shutil.rmtree(directory)
+
+
+@pytest.fixture
+def container(base_root: Path, tmp_path: Path) -> Iterator[Container]:
+    with start_container(base_root, tmp_path) as new_container:
+        yield new_container
+    shutil.rmtree(tmp_path / "changes")
+
+
+def build_package(build_directory: Path, component: str, output_directory: Path) -> Path:
+    run_tool(
+        *("cpack", "--config", build_directory / "CPackConfig.cmake", "-B", output_directory),
+        *("-D", f"CPACK_COMPONENTS_ALL={component}"),
+    )
+    (package,) = output_directory.glob("*.deb")
+    return package
+
+
+@pytest.fixture(scope="module")
+def package(tmp_path_factory: pytest.TempPathFactory) -> Path:
+    return build_package(BUILD_DIRECTORY, "product", tmp_path_factory.mktemp("package"))
+
+
+@pytest.fixture(scope="module")
+def previous_package(tmp_path_factory: pytest.TempPathFactory) -> Path:
+    build_directory = RELEASE_DIRECTORY / PREVIOUS_VERSION / "build"
+    return build_package(build_directory, "product", tmp_path_factory.mktemp("previous"))
+
+
+def install_package(container: Container, package: Path) -> None:
+    result = container.install_packages(package)
+    assert result.returncode == 0, result.stdout
+
+
+def start_daemon(container: Container) -> None:
+    container.write_file("/etc/systemd/system/test-server@.service", TEST_SERVER_UNIT)
+    container.write_file(CONFIG_PATH, CONFIG)
+    container.run_shell(
+        "systemctl enable --now test-server@1 test-server@2 test-server@3 "
+        "curlewd curlew-metrics curlew-wait-sync"
+    )
+
+
+def query_json(container: Container, subcommand: str) -> Any:
+    return json.loads(container.try_shell(f"curlewctl --json {subcommand}").stdout)
+
+
+def wait_for_daemon(container: Container, version: str) -> Any:
+    """Returns the status once the unit's process has `version`, and answers."""
+    process_id = int(container.run_shell("systemctl show --value -p MainPID curlewd"))
+    wait_until(lambda: query_json(container, "status").get("process_id") == process_id, "a status")
+    container.run_shell("curlewctl wait-sync")
+    status = query_json(container, "status")
+    assert status["version"] == version
+    return status
+
+
+def read_metrics(container: Container) -> str:
+    script = "import urllib.request as r; print(r.urlopen('http://127.0.0.1:9823/metrics').read())"
+    return wait_until(lambda: container.try_shell(f'python3 -c "{script}"').stdout, "the metrics")
+
+
+def start_script(container: Container, script: str) -> contextlib.AbstractContextManager[Process]:
+    return start_program(
+        *container.wrap_script(script), stdin=subprocess.PIPE, stdout=subprocess.PIPE
+    )
+
+
+@contextlib.contextmanager
+def start_writer(container: Container, path: str, prefix: str = "") -> Iterator[Process]:
+    container.write_file("/srv/writer.py", WRITER_SCRIPT)
+    with start_script(container, f"exec {prefix} python3 /srv/writer.py {path}") as writer:
+        assert writer.stdout and writer.stdout.readline() == "started\n"
+        yield writer
+
+
+def check_events(writer_output: str, merged_text: str) -> None:
+    """Requires every event of the writer, in order and with a time."""
+    event_count, unanswered_count = map(int, writer_output.split())
+    assert event_count > 0 and unanswered_count == 0
+    event_ids = [int(row["event_id"]) for row in csv.DictReader(merged_text.splitlines())]
+    assert event_ids == list(range(event_count))
+
+
+def check_audit(container: Container, start_time: str, end_time: str) -> None:
+    command = (
+        f"curlewctl audit --from {start_time} --to {end_time} --tolerance 1ms "
+        "--fail-on-violation --allow-untraceable"
+    )
+    # The daemon writes its history every few seconds.
+    with contextlib.suppress(TimeoutError):
+        wait_until(lambda: container.try_shell(command).returncode == 0, "the history")
+    container.run_shell(command)
+
+
+def read_date(container: Container) -> str:
+    return container.run_shell("date -u +%FT%T.%NZ")
+
+
+def get_version() -> str:
+    return run_program("curlewd", "--version").stdout.split()[-1]
+
+
+def check_stream(container: Container) -> None:
+    """An unprivileged application's events pass through the publisher and a merger."""
+    container.write_file("/etc/curlew/stream-sources", "host1 /var/lib/curlew-stamps\n")
+    container.run_shell("systemctl enable --now curlew-publish")
+    wait_until(container.get_path("/var/lib/curlew-stamps/curlew-index/listing").exists, "an index")
+    container.run_shell("systemctl enable --now curlew-stream")
+    wait_until(container.get_path("/var/lib/curlew-stream/status").exists, "the merger")
+    prefix = "setpriv --reuid nobody --regid nogroup --groups curlew-stamps"
+    with start_writer(container, "/var/lib/curlew-stamps/feed.stamps", prefix) as writer:
+        stamps_directory = container.get_path("/var/lib/curlew-stamps")
+        wait_until(lambda: list(stamps_directory.glob("*[0-9].stamps")), "a finished file")
+        writer_output = writer.communicate()[0]
+    check_events(writer_output, container.run_shell("curlewctl merge /var/lib/curlew-stamps/*s"))
+    command = "timeout 120 curlewctl follow --merger /var/lib/curlew-stream --to now"
+    check_events(writer_output, container.run_shell(command))
+
+
+def check_server_units(container: Container) -> None:
+    container.write_file(CONFIG_PATH, "relay = true\n" + CONFIG)
+    container.write_file(
+        "/etc/default/curlew",
+        'RELAY_OPTIONS="--listen 127.0.2.1"\nSERVER_OPTIONS="--local --listen 127.0.2.2"\n',
+    )
+    container.run_shell(
+        "systemctl restart curlewd; systemctl enable --now curlew-relay curlew-server"
+    )
+    for address in ("127.0.2.1", "127.0.2.2"):
+        container.run_shell(
+            f"systemd-run curlewd --server {address} --state-dir /srv/{address} "
+            f"--runtime-dir /run/{address}; curlewctl --runtime-dir /run/{address} wait-sync"
+        )
+    container.run_shell("systemctl reload curlewd curlew-relay curlew-server")
+
+
+def test_every_unit_runs_after_a_first_installation(
+    container: Container, package: Path, tmp_path: Path
+) -> None:
+    install_package(container, package)
+    start_daemon(container)
+    wait_until(lambda: (query_json(container, "now")["rate_bound_ppb"] or 1e9) < 1e5, "a rate")
+    start_time = read_date(container)
+    assert f'version="{get_version()}"' in read_metrics(container)
+    check_stream(container)
+    check_audit(container, start_time, read_date(container))
+    check_server_units(container)
+    assert container.run_shell("systemctl show --value -p NFileDescriptorStore curlewd") == "1"
+    assert set(container.run_shell("systemctl show --value -p NRestarts 'curlew*'").split()) == {
+        "0"
+    }
+
+    install_package(container, build_package(BUILD_DIRECTORY, "bench", tmp_path / "bench"))
+    container.run_shell("curlew-bench simulate /usr/share/curlew/scenarios/demo.toml --hosts 8")
+
+    container.shut_down(is_crash=False)
+    container.boot()
+    assert wait_for_daemon(container, get_version())["loaded_calibration"]
+    assert len(container.run_shell("systemctl show --value -p Id 'curlew*.service'").split()) == 7
+
+    container.run_shell("dpkg --purge curlew curlew-bench; test -d /var/lib/curlew/history")
+    assert container.run_shell("systemctl list-units --no-legend 'curlew*'") == ""
+    assert container.run_shell("find /etc/systemd /usr -name '*curlew*'") == ""
+
+
+@requires_releases
+def test_applications_keep_their_answers_through_an_upgrade(
+    container: Container, package: Path, previous_package: Path
+) -> None:
+    install_package(container, previous_package)
+    library_directory = RELEASE_DIRECTORY / PREVIOUS_VERSION / "build/lib"
+    build_previous_reader(PREVIOUS_VERSION, library_directory, container.get_path("/srv/reader"))
+    start_daemon(container)
+    # With this rate bound, a holdover outlasts any restart.
+    wait_until(lambda: (query_json(container, "now")["rate_bound_ppb"] or 1e9) < 3e4, "a rate")
+    start_time = read_date(container)
+    with (
+        start_script(container, "exec /srv/reader /run/curlew 2 0") as reader_process,
+        start_writer(container, "/srv/feed.stamps") as writer,
+    ):
+        readers = CheckedReaders(reader_process)
+        unanswered_count = readers.wait_for_answers()["unanswered"]
+        install_package(container, package)
+        assert wait_for_daemon(container, get_version())["loaded_calibration"]
+        assert query_json(container, "now")["rate_bound_ppb"] < 3e4
+        assert f'version="{get_version()}"' in read_metrics(container)
+        check_audit(container, start_time, read_date(container))
+        assert readers.wait_for_answers()["unanswered"] == unanswered_count
+        writer_output = writer.communicate()[0]
+        check_events(writer_output, container.run_shell("curlewctl merge /srv/*.stamps"))
+
+        with start_script(container, "exec /srv/reader /run/curlew 2 0") as restarted_process:
+            restarted_readers = CheckedReaders(restarted_process)
+            restarted_readers.wait_for_answers()
+            install_package(container, previous_package)
+            wait_for_daemon(container, PREVIOUS_VERSION)
+            restarted_readers.wait_for_answers()
+        readers.wait_for_answers()
+
+
+@requires_releases
+def test_refused_configuration_leaves_the_previous_release_intact(
+    container: Container, package: Path, previous_package: Path
+) -> None:
+    install_package(container, previous_package)
+    start_daemon(container)
+    process_id = wait_for_daemon(container, PREVIOUS_VERSION)["process_id"]
+
+    def check_refusal(expected_text: str) -> str:
+        result = container.install_packages(package)
+        assert result.returncode != 0 and expected_text in result.stdout, result.stdout
+        assert container.run_shell("dpkg --audit curlew; dpkg --verify curlew") == ""
+        container.run_shell("apt-get check")
+        assert wait_for_daemon(container, PREVIOUS_VERSION)["process_id"] == process_id
+        return result.stdout
+
+    # The check has the daemon's user.
+    container.run_shell(f"chmod 600 {CONFIG_PATH}")
+    assert "would not start after a reboot" in check_refusal("Permission denied")
+    container.run_shell(f"chmod 644 {CONFIG_PATH}")
+
+    # The check has the unit's file.
+    drop_in = "/etc/systemd/system/curlewd.service.d/config.conf"
+    container.write_file("/etc/other.toml", CONFIG + 'max_error = "5us"\n')
+    container.write_file(
+        drop_in, "[Service]\nExecStart=\nExecStart=curlewd --config=/etc/other.toml"
+    )
+    container.run_shell("systemctl daemon-reload")
+    check_refusal("curlewctl survey")
+    container.run_shell(f"rm {drop_in}; systemctl daemon-reload")
+
+    container.write_file("/etc/hosts", "127.0.1.3 pool.test\n")
+    container.write_file(CONFIG_PATH, CONFIG.replace("127.0.1.3", "pool.test") + "pool = true\n")
+    assert "reboot" not in check_refusal("pool")
+    container.run_shell(f"kill -KILL {process_id}")
+    wait_until(lambda: query_json(container, "status")["process_id"] != process_id, "a restart")
+    wait_for_daemon(container, PREVIOUS_VERSION)
+    for is_crash in (False, True):
+        container.shut_down(is_crash)
+        container.boot()
+        wait_for_daemon(container, PREVIOUS_VERSION)
+
+    container.write_file(CONFIG_PATH, CONFIG)
+    install_package(container, package)
+    wait_for_daemon(container, get_version())
