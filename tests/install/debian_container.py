@@ -115,10 +115,8 @@ class Container:
         paths = [f"/srv/{package.name}" for package in packages]
         for package, path in zip(packages, paths, strict=True):
             shutil.copy(package, self.get_path(path))
-        return self.try_shell(
-            f"apt-get install -qy --no-install-recommends --allow-downgrades {' '.join(paths)} 2>&1",
-            has_own_network=False,
-        )
+        command = "apt-get install -qy --no-install-recommends --allow-downgrades"
+        return self.try_shell(f"{command} {' '.join(paths)} 2>&1", has_own_network=False)
 
 
 @contextlib.contextmanager
