@@ -75,7 +75,7 @@ Result<> BlockBuffer::fetch_blocks(std::span<NewBlocks> blocks) {
     }
     const auto deadline = std::chrono::steady_clock::now() + timeout_ +
                           (pending_size_ += byte_count) * kTimeoutPerByte;
-    FetchedRanges fetched = sources_.fetch_ranges(requests, byte_count, deadline);
+    FetchedRanges fetched = sources_.fetch_ranges(requests, byte_count, deadline, max_extension_);
     pending_size_ -= byte_count;
     const bool has_timed_out = std::chrono::steady_clock::now() >= deadline;
     // The first batch stays in memory, so two are in memory at most.

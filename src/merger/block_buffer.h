@@ -16,14 +16,16 @@ namespace curlew {
 /// file. It keeps only whole blocks with valid checksums, and none after a file's first failure.
 class BlockBuffer {
  public:
-  /// `pending_size` counts the bytes that all buffers are retrieving.
+  /// `pending_size` counts the bytes that all buffers are retrieving. `max_extension` is as in
+  /// SourceSet.
   BlockBuffer(SourceSet& sources, std::atomic<std::uint64_t>& pending_size, const SliceStore& store,
-              std::size_t max_memory_size, Duration timeout)
+              std::size_t max_memory_size, Duration timeout, Duration max_extension)
       : sources_(sources),
         pending_size_(pending_size),
         store_(store),
         max_memory_size_(max_memory_size),
-        timeout_(timeout) {}
+        timeout_(timeout),
+        max_extension_(max_extension) {}
 
   /// Sets the results in `blocks`. Call it once. Fails only if the temporary file does.
   [[nodiscard]] Result<> fetch_blocks(std::span<NewBlocks> blocks);
@@ -62,6 +64,7 @@ class BlockBuffer {
   const SliceStore& store_;
   std::size_t max_memory_size_;
   Duration timeout_;
+  Duration max_extension_;
   std::vector<File> files_;
   std::shared_ptr<void> storage_;
   std::optional<TemporaryData> spill_file_;

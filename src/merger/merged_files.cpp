@@ -195,7 +195,7 @@ Result<std::vector<FileVerdict>> check_merged_files(const std::filesystem::path&
   CURLEW_RETURN_IF_ERROR(check_distinct_mergers(mergers.poll_statuses(start.grid)));
   CURLEW_ASSIGN_OR_RETURN(LocalIndex local_index, LocalIndex::open_index(directory));
   std::map<std::array<std::uint8_t, 16>, stamp_format::ReferencePoint> boot_references;
-  const auto check_file = [&](const ListedFile& listed) -> Result<> {
+  const auto check_file = [&](const ListedFile& listed, std::string& current_name) -> Result<> {
     const auto [reference, is_new] = boot_references.try_emplace(listed.header.boot_id);
     if (is_new) {
       reference->second = find_boot_reference(files, listed.header);
@@ -204,6 +204,7 @@ Result<std::vector<FileVerdict>> check_merged_files(const std::filesystem::path&
     if (!file) {
       return make_failure("it was moved during the check");
     }
+    current_name = file->get_file().name;  // The writer may have finished it since the scan.
     CURLEW_ASSIGN_OR_RETURN(const FileExtent extent, measure_file(*file, reference->second));
     if (!local_index.has_left_file(listed.get_id())) {
       return make_failure("curlewctl publish has not indexed it to its end");
@@ -213,8 +214,9 @@ Result<std::vector<FileVerdict>> check_merged_files(const std::filesystem::path&
   };
   std::vector<FileVerdict> verdicts;
   for (const auto& [id, listed] : files.get_files()) {
-    const Result<> result = check_file(listed);
-    verdicts.push_back({listed.name, result ? "" : result.error().message});
+    std::string name = listed.name;
+    const Result<> result = check_file(listed, name);
+    verdicts.push_back({name, result ? "" : result.error().message});
   }
   std::ranges::sort(verdicts, {}, &FileVerdict::name);
   return verdicts;

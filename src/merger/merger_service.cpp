@@ -23,8 +23,8 @@ constexpr Duration kExpectedWatermarkLag = milliseconds{180};
 /// Beyond one job for each thread. They retrieve blocks, wait for a source or sync meanwhile.
 constexpr std::size_t kExtraJobCount = 3;
 constexpr std::size_t kMaxBackgroundJobCount = 2;
-/// It includes the handshakes of all mergers that start together.
-constexpr std::chrono::seconds kFirstContactTimeout{5};
+/// No slice waits for a poll. It may need a handshake, or queue behind the jobs' transfers.
+constexpr std::chrono::seconds kMinPollTimeout{5};
 /// During a larger outage, only the metrics name every source.
 constexpr std::size_t kMaxLoggedConditionCount = 100;
 constexpr milliseconds kTickInterval{10};
@@ -83,7 +83,7 @@ class ThreadedMerger final : public MergerService {
     start_timer(kRetentionInterval, &ThreadedMerger::apply_retention);
     start_timer(kObservationInterval, &ThreadedMerger::exchange_observations);
     // Concurrent jobs would each open their own connection to every source.
-    poll_sources_within(std::max<Duration>(options_.source_timeout, kFirstContactTimeout));
+    CURLEW_RETURN_IF_ERROR(poll_sources());
     CURLEW_RETURN_IF_ERROR(advance_time());
     start_timer(kPeerPollInterval, &ThreadedMerger::poll_sources);
     for (std::size_t index = 0; index < job_count_; ++index) {
@@ -293,17 +293,14 @@ class ThreadedMerger final : public MergerService {
   }
 
   Result<> poll_sources() {
-    poll_sources_within(options_.source_timeout);
-    return {};
-  }
-
-  void poll_sources_within(Duration timeout) {
+    const Duration timeout = std::max<Duration>(options_.source_timeout, kMinPollTimeout);
     std::unique_lock lock(mutex_);
     const std::vector<std::size_t> indexes = scheduler_->list_sources_to_poll();
     lock.unlock();
     observe_listings(indexes,
                      source_set_->list_sources(indexes, {}, Duration{},
                                                std::chrono::steady_clock::now() + timeout));
+    return {};
   }
 
   void observe_listings(std::span<const std::size_t> indexes,

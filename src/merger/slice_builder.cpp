@@ -80,7 +80,8 @@ std::vector<Result<SourceListing>> SliceBuilder::list_sources(
   const auto list_now = [this](std::span<const std::size_t> indexes) {
     auto listings = context_.source_set->list_sources(
         indexes, job_.interval, has_revision_ ? Duration{} : kMaxListingAge,
-        std::chrono::steady_clock::now() + context_.source_timeout);
+        std::chrono::steady_clock::now() + context_.source_timeout,
+        Duration{job_.max_extension_ns});
     context_.observe_listings(indexes, listings);
     return listings;
   };
@@ -126,7 +127,7 @@ Result<std::optional<MergedData>> SliceBuilder::merge_revision(std::span<const M
   // Two batches of blocks, and the merge's own buffer, share the job's memory.
   const std::size_t buffer_size = context_.max_job_memory_size / 3;
   BlockBuffer buffer(*context_.source_set, *context_.pending_fetch_size, *context_.store,
-                     buffer_size, context_.source_timeout);
+                     buffer_size, context_.source_timeout, Duration{job_.max_extension_ns});
   CURLEW_RETURN_IF_ERROR(buffer.fetch_blocks(blocks));
   SliceRequest request{.from_ns = job_.interval.begin_ns,
                        .to_ns = job_.interval.end_ns,

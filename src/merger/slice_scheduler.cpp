@@ -16,6 +16,12 @@ constexpr std::int64_t kIdlePollIntervalNs = 3 * kSecondNs;
 constexpr std::int64_t kBusyPollIntervalNs = 15 * kSecondNs;
 constexpr std::int64_t kMinPollIntervalNs = kSecondNs / 4;
 constexpr std::int64_t kMaxWaitingPollRate = 1000;  ///< Listings a second.
+/// A slice that is older than this at the start of its job is late. It exceeds a takeover's delay.
+constexpr std::int64_t kMaxLiveAgeNs = 4 * kSecondNs;
+/// A source is catching up while slices wait for it, and its watermark has risen within this time.
+constexpr std::int64_t kMaxAdvanceIntervalNs = 8 * kSecondNs;
+/// A source that lags by more than this defers no revision.
+constexpr std::int64_t kMaxDeferralNs = 300 * kSecondNs;
 /// A peer that has heartbeats loses its slices after this many takeover timeouts without progress.
 constexpr std::int64_t kStallTimeoutFactor = 5;
 
@@ -79,6 +85,7 @@ void SliceScheduler::advance_time(std::int64_t now_ns) {
   get_queue(JobKind::kNew).insert_range({released_end_, due_end});
   released_end_ = std::max(released_end_, due_end);
   update_availability();
+  first_deferred_slice_ = find_first_deferred_slice();
   for (SourceProgress& source : sources_) {
     if (!source.waiting_slices.is_empty()) {
       release_waiting_slices(source, now_ns);
@@ -88,6 +95,18 @@ void SliceScheduler::advance_time(std::int64_t now_ns) {
     retried_slices_.move_prefix(kStreamLimit, get_queue(JobKind::kCheck));
     retry_time_ns_ = elapsed_ns_ + kPeerRetryDelayNs;
   }
+}
+
+std::int64_t SliceScheduler::find_first_deferred_slice() const {
+  std::int64_t watermark_ns = kStreamLimit;
+  for (const SourceProgress& source : sources_) {
+    if (!source.waiting_slices.is_empty() &&
+        elapsed_ns_ - source.advance_time_ns < kMaxAdvanceIntervalNs &&
+        source.listing->watermark_ns > *now_ns_ - kMaxDeferralNs) {
+      watermark_ns = std::min(watermark_ns, source.listing->watermark_ns);
+    }
+  }
+  return options_.grid.get_slice_index(watermark_ns);
 }
 
 void SliceScheduler::update_availability() {
@@ -167,6 +186,9 @@ void SliceScheduler::observe_source(std::size_t source_index, const SourceListin
       }
     }
   }
+  if (previous == nullptr || listing->watermark_ns > previous->watermark_ns) {
+    source.advance_time_ns = elapsed_ns_;
+  }
   auto summary = std::make_shared<SourceListing>();
   summary->version = listing->version;
   summary->watermark_ns = listing->watermark_ns;
@@ -190,7 +212,8 @@ void SliceScheduler::release_waiting_slices(SourceProgress& source, std::int64_t
     source.partial_retry_time_ns =
         elapsed_ns_ + std::clamp(now_ns - watermark_ns, kMaxRetryDelayNs, kMaxPartialRetryDelayNs);
   }
-  if (source.waiting_slices.move_prefix(end_slice, get_queue(JobKind::kRevision))) {
+  if (source.waiting_slices.move_prefix(std::min(end_slice, first_deferred_slice_),
+                                        get_queue(JobKind::kRevision))) {
     source.retry_time_ns = elapsed_ns_ + source.retry_delay_ns;
   }
 }
@@ -286,10 +309,14 @@ std::optional<SliceJob> SliceScheduler::start_job() {
     SliceJob job{.slice_index = *slice,
                  .interval = options_.grid.get_interval(*slice),
                  .kind = kind,
-                 .is_owner = get_rank(*slice) == 0};
+                 .is_owner = get_rank(*slice) == 0,
+                 .is_revision_deferred = *slice >= first_deferred_slice_};
+    // Waiting is cheaper than merging the slice twice, and adds little to the delay of a late one.
+    job.max_extension_ns =
+        std::max<std::int64_t>(now_ns_.value_or(0) - job.interval.end_ns - kMaxLiveAgeNs, 0) / 2;
+    const bool is_live = kind == JobKind::kNew && job.max_extension_ns == 0;
     for (std::size_t index = 0; job.is_owner && index < sources_.size(); ++index) {
-      job.sources.push_back(
-          {sources_[index].listing, kind == JobKind::kNew && sources_[index].is_slow});
+      job.sources.push_back({sources_[index].listing, is_live && sources_[index].is_slow});
     }
     return job;
   }
@@ -327,6 +354,7 @@ void SliceScheduler::finish_job(const SliceJob& job, const SliceOutcome& outcome
       source.retry_time_ns = std::max(source.retry_time_ns, elapsed_ns_ + kMinRetryDelayNs);
     }
   }
+  first_deferred_slice_ = find_first_deferred_slice();
 }
 
 std::size_t SliceScheduler::count_running_jobs(JobKind kind) const {

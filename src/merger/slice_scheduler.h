@@ -12,6 +12,9 @@
 // reported is in a queue, is running, or waits for that source. No queue is saved: a merger that
 // starts, or sees a peer come or go, checks all of its slices.
 //
+// Invariant: sources that lag by under five minutes cause one revision of a slice together. It is
+// deferred until each of them has passed the slice or has stopped advancing.
+//
 // Scheduling affects only when and where a revision is made, and never what it has.
 
 namespace curlew {
@@ -43,10 +46,11 @@ class SliceScheduler {
   struct SourceProgress {
     std::shared_ptr<const SourceListing> listing;  ///< The latest one, without ranges; or null.
     bool is_reachable = false;
-    bool is_slow = false;  ///< Its last transfer timed out, so new slices do not wait for it.
+    bool is_slow = false;  ///< Its last transfer timed out, so live slices do not wait for it.
     SliceSet waiting_slices{16};
     // These are values of `elapsed_ns_`.
     std::int64_t contact_time_ns = -kStreamLimit;
+    std::int64_t advance_time_ns = -kStreamLimit;  ///< When its watermark last rose.
     std::int64_t retry_time_ns = 0;
     std::int64_t partial_retry_time_ns = 0;
     std::int64_t retry_delay_ns = 0;
@@ -104,6 +108,7 @@ class SliceScheduler {
   [[nodiscard]] std::optional<std::int64_t> take_slice(JobKind kind);
   /// Requires a queued check.
   [[nodiscard]] std::int64_t choose_checked_slice();
+  [[nodiscard]] std::int64_t find_first_deferred_slice() const;
   void begin_run();
   void update_availability();
   void release_waiting_slices(SourceProgress& source, std::int64_t now_ns);
@@ -117,6 +122,7 @@ class SliceScheduler {
   std::map<std::int64_t, JobKind> running_jobs_;
   std::int64_t start_slice_ = 0;   ///< The first slice that was new in this run.
   std::int64_t released_end_ = 0;  ///< The slices from here on are not yet due.
+  std::int64_t first_deferred_slice_ = kStreamLimit;
   std::int64_t swept_slice_ = kStreamLimit;
   bool is_sweep_turn_ = true;
   std::optional<std::int64_t> now_ns_;

@@ -160,7 +160,7 @@ class SliceUpdate {
       if (source.state != SourceState::kMissing &&
           !(listing && has_changed(*listing, source.version, job_.interval))) {
         outcome.version = source.version;
-      } else if (!is_skipped) {
+      } else if (!is_skipped && (!job_.is_revision_deferred || revisions_.empty())) {
         stale_indexes.push_back(outcome.source_index);
       }
     }

@@ -33,6 +33,10 @@ struct SliceJob {
   JobKind kind = JobKind::kNew;
   /// Only the owner contacts the sources. The other holders of a slice copy its revisions.
   bool is_owner = true;
+  /// A source is still catching up with the slice, so an existing revision gets no new blocks yet.
+  bool is_revision_deferred = false;
+  /// By how much the job may wait beyond the source timeout. It is 0 for a slice that is on time.
+  std::int64_t max_extension_ns = 0;
   std::vector<JobSource> sources;  ///< As the sources file. Empty unless `is_owner`.
   /// The lines in which the peers' sources files differ. A slice expects every source that any
   /// merger lists for it, so an outdated file cannot make it complete.

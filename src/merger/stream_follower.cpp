@@ -230,6 +230,7 @@ Result<> StreamFollower::explain_wait(const RevisionList& list) {
   }
   if (SteadyClock::now() >= warning_time_) {
     warning_time_ = SteadyClock::now() + kWaitWarningInterval;
+    has_reported_wait_ = true;
     options_.log_message(fmt::format("waiting for the slice from {}: {}",
                                      format_slice_start(grid_, next_slice_),
                                      reason.empty() ? "no merger has it yet" : reason));
@@ -239,6 +240,10 @@ Result<> StreamFollower::explain_wait(const RevisionList& list) {
 
 void StreamFollower::remember_slice(std::int64_t slice_index, const SliceManifest& manifest) {
   if (slice_index == next_slice_) {
+    if (std::exchange(has_reported_wait_, false)) {
+      options_.log_message(
+          fmt::format("continuing with the slice from {}", format_slice_start(grid_, slice_index)));
+    }
     returned_slices_.emplace_back();
     ++next_slice_;
     changed_slices_.insert_range({next_slice_, std::min(next_slice_ + 1, slices_.end)});

@@ -76,6 +76,7 @@ class StreamFollower {
   std::string unreachable_reason_;  ///< Of any merger; empty if all are reachable.
   SliceSet changed_slices_;
   SliceSet retried_slices_;
+  bool has_reported_wait_ = false;  ///< For `next_slice_`.
   bool prefers_revision_ = false;
   std::chrono::steady_clock::time_point poll_time_;
   std::chrono::steady_clock::time_point retry_time_;

@@ -16,9 +16,6 @@ constexpr std::size_t kMaxRenamedFileCount = 64;
 constexpr std::chrono::milliseconds kMinPollInterval{100};
 constexpr std::chrono::milliseconds kMinProbeDelay{250};
 constexpr std::chrono::milliseconds kMaxProbeDelay{8000};
-constexpr std::chrono::seconds kProbeTimeout{5};
-/// While other probes succeed, as after an overload.
-constexpr std::chrono::seconds kMaxProbeTimeout{20};
 
 tl::unexpected<Error> name_error(std::string_view name, const Error& error) {
   return make_failure("{}: {}", name, error.message);
@@ -28,7 +25,7 @@ tl::unexpected<Error> name_error(std::string_view name, const Error& error) {
 
 struct SourceClient::ListingCall {
   StreamInterval interval;
-  ReadDeadline deadline;
+  AbandonmentCheck is_abandoned;
   Callback<SourceListing> callback;
   int remaining_attempt_count = 3;
   std::shared_ptr<const Snapshot> snapshot;
@@ -53,9 +50,10 @@ std::int64_t SourceClient::Snapshot::get_size() const {
 }
 
 void SourceClient::list_interval(const StreamInterval& interval, std::chrono::nanoseconds max_age,
-                                 const ReadDeadline& deadline, Callback<SourceListing> callback) {
+                                 const AbandonmentCheck& is_abandoned,
+                                 Callback<SourceListing> callback) {
   const auto call =
-      std::make_shared<ListingCall>(ListingCall{interval, deadline, std::move(callback)});
+      std::make_shared<ListingCall>(ListingCall{interval, is_abandoned, std::move(callback)});
   if (const std::scoped_lock lock(mutex_); snapshot_) {
     const auto age = steady_clock::now() - snapshot_->request_time;
     if (age < max_age && (snapshot_watermark_ns_ >= interval.end_ns || age < kMinPollInterval)) {
@@ -67,7 +65,7 @@ void SourceClient::list_interval(const StreamInterval& interval, std::chrono::na
 
 void SourceClient::read_listing(const std::shared_ptr<ListingCall>& call) {
   reader_(
-      {.name = kListingName, .is_index_file = true, .deadline = call->deadline},
+      {.name = kListingName, .is_index_file = true, .is_abandoned = call->is_abandoned},
       [this, call, request_time = steady_clock::now()](Result<std::optional<std::string>> bytes) {
         if (!bytes) {
           call->callback(name_error(kListingName, bytes.error()));
@@ -126,20 +124,21 @@ void SourceClient::read_next_page(const std::shared_ptr<ListingCall>& call) {
     add_page(call, page->second);
     return;
   }
-  reader_({.name = format_page_name(number), .is_index_file = true, .deadline = call->deadline},
-          [this, call, number](Result<std::optional<std::string>> bytes) {
-            if (!bytes) {
-              call->callback(name_error(format_page_name(number), bytes.error()));
-              return;
-            }
-            // A neighbouring page stays, because concurrent calls are for neighbouring intervals.
-            const auto snapshot = std::make_shared<Snapshot>(*call->snapshot);
-            std::erase_if(snapshot->pages, [number](const auto& page) {
-              return page.first < number - 1 || page.first > number + 1;
-            });
-            call->snapshot = snapshot;
-            add_page(call, snapshot->pages[number] = std::move(*bytes).value_or(""));
-          });
+  reader_(
+      {.name = format_page_name(number), .is_index_file = true, .is_abandoned = call->is_abandoned},
+      [this, call, number](Result<std::optional<std::string>> bytes) {
+        if (!bytes) {
+          call->callback(name_error(format_page_name(number), bytes.error()));
+          return;
+        }
+        // A neighbouring page stays, because concurrent calls are for neighbouring intervals.
+        const auto snapshot = std::make_shared<Snapshot>(*call->snapshot);
+        std::erase_if(snapshot->pages, [number](const auto& page) {
+          return page.first < number - 1 || page.first > number + 1;
+        });
+        call->snapshot = snapshot;
+        add_page(call, snapshot->pages[number] = std::move(*bytes).value_or(""));
+      });
 }
 
 void SourceClient::add_page(const std::shared_ptr<ListingCall>& call, const std::string& bytes) {
@@ -166,10 +165,10 @@ void SourceClient::cache_snapshot(std::shared_ptr<const Snapshot> snapshot,
   if (snapshot_ && (snapshot_ == snapshot || snapshot_->request_time > snapshot->request_time)) {
     return;
   }
-  shared_.free_cache_size += snapshot_ ? snapshot_->get_size() : 0;
+  free_cache_size_ += snapshot_ ? snapshot_->get_size() : 0;
   snapshot_.reset();
-  if (shared_.free_cache_size.fetch_sub(snapshot->get_size()) < snapshot->get_size()) {
-    shared_.free_cache_size += snapshot->get_size();
+  if (free_cache_size_.fetch_sub(snapshot->get_size()) < snapshot->get_size()) {
+    free_cache_size_ += snapshot->get_size();
     return;
   }
   snapshot_ = std::move(snapshot);
@@ -177,16 +176,18 @@ void SourceClient::cache_snapshot(std::shared_ptr<const Snapshot> snapshot,
 }
 
 void SourceClient::fetch_range(const ListedRange& range, std::span<std::byte> destination,
-                               const ReadDeadline& deadline, Callback<void> callback) {
+                               const AbandonmentCheck& is_abandoned, Callback<void> callback) {
   const StampFileId id = range.file.get_id();
   std::unique_lock lock(mutex_);
   const bool is_recent = std::ranges::find(renamed_files_, id) == renamed_files_.end();
   lock.unlock();
-  read_range(std::make_shared<RangeCall>(RangeCall{
-      .id = id,
-      .names = list_possible_names(range.file.name, is_recent),
-      .read = {.offset = range.begin_offset, .destination = destination, .deadline = deadline},
-      .callback = std::move(callback)}));
+  read_range(std::make_shared<RangeCall>(
+      RangeCall{.id = id,
+                .names = list_possible_names(range.file.name, is_recent),
+                .read = {.offset = range.begin_offset,
+                         .destination = destination,
+                         .is_abandoned = is_abandoned},
+                .callback = std::move(callback)}));
 }
 
 void SourceClient::read_range(const std::shared_ptr<RangeCall>& call) {
@@ -234,20 +235,12 @@ Result<> SourceClient::check_availability() {
     is_probing_ = true;
     next_probe_time_ = now + kMinProbeDelay;
     lock.unlock();
-    const auto is_extended = [this, now] {
-      return steady_clock::now() <
-             std::min(now + kMaxProbeTimeout, shared_.last_recovery_time.load() + kProbeTimeout);
-    };
+    const auto is_abandoned = [now] { return steady_clock::now() > now + kMaxAbandonedReadAge; };
     // An immediate failure delays no call, so it also ends the suspension and shows its cause.
-    reader_({.name = kListingName,
-             .is_index_file = true,
-             .deadline = {now + kProbeTimeout, is_extended}},
+    reader_({.name = kListingName, .is_index_file = true, .is_abandoned = is_abandoned},
             [this, now](const Result<std::optional<std::string>>& result) {
               const std::scoped_lock probe_lock(mutex_);
               is_probing_ = false;
-              if (result) {
-                shared_.last_recovery_time = steady_clock::now();
-              }
               is_suspended_ = !result && steady_clock::now() - now > kMinProbeDelay;
             });
   }

@@ -18,20 +18,15 @@ class SourceClient {
   template <typename Value>
   using Callback = std::function<void(Result<Value>)>;
 
-  /// Of all sources.
-  struct SharedState {
-    std::atomic<std::int64_t> free_cache_size;
-    std::atomic<SteadyTime> last_recovery_time;  ///< When a source last answered a probe.
-  };
-
-  SourceClient(SourceReader reader, SharedState& shared)
-      : reader_(std::move(reader)), shared_(shared) {}
+  /// All sources share `free_cache_size`.
+  SourceClient(SourceReader reader, std::atomic<std::int64_t>& free_cache_size)
+      : reader_(std::move(reader)), free_cache_size_(free_cache_size) {}
 
   void list_interval(const StreamInterval& interval, std::chrono::nanoseconds max_age,
-                     const ReadDeadline& deadline, Callback<SourceListing> callback);
+                     const AbandonmentCheck& is_abandoned, Callback<SourceListing> callback);
   /// `destination` has the range's size.
   void fetch_range(const ListedRange& range, std::span<std::byte> destination,
-                   const ReadDeadline& deadline, Callback<void> callback);
+                   const AbandonmentCheck& is_abandoned, Callback<void> callback);
 
   /// Makes check_availability() fail until the source answers a probe.
   void record_timeout();
@@ -61,7 +56,7 @@ class SourceClient {
   void read_range(const std::shared_ptr<RangeCall>& call);
 
   const SourceReader reader_;
-  SharedState& shared_;
+  std::atomic<std::int64_t>& free_cache_size_;
 
   std::mutex mutex_;  ///< Guards the members below.
   std::shared_ptr<const Snapshot> snapshot_;

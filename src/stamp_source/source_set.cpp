@@ -9,10 +9,13 @@
 #include <unordered_map>
 
 #include "common/text.h"
+#include "stamp_source/call_deadline.h"
 #include "stamp_source/source_client.h"
 
 namespace curlew {
 namespace {
+
+using std::chrono::steady_clock;
 
 /// For each thread. It covers the round trips within a data center.
 constexpr std::size_t kMaxActiveRequestCount = 64;
@@ -29,16 +32,11 @@ bool is_url_location(const std::string& location) {
   return location.find("://") != std::string::npos;
 }
 
-/// This many unfinished sources, with answers still arriving, are an overload and not slow sources.
-constexpr std::size_t kMinOverloadSourceCount = 8;
-/// In timeouts. Limits the delay that many staggered slow sources can cause.
-constexpr int kMaxOverloadExtension = 20;
-
 /// The results of one call. Reads that outlast its deadline keep it alive.
 template <typename Value>
 class PendingResults {
  public:
-  PendingResults(std::span<const std::size_t> source_indexes, SteadyTime deadline)
+  PendingResults(std::span<const std::size_t> source_indexes, const CallDeadline& deadline)
       : source_indexes_(source_indexes),
         results_(source_indexes.size()),
         unstarted_count_(source_indexes.size()),
@@ -48,54 +46,41 @@ class PendingResults {
     }
   }
 
-  /// Returns whether an overload keeps the items from timing out.
-  bool is_extended() {
-    const std::scoped_lock lock(mutex_);
-    return std::chrono::steady_clock::now() < overload_deadline_;
-  }
-
-  /// Returns the deadline of an item that starts now.
-  SteadyTime extend_deadline() {
-    const std::scoped_lock lock(mutex_);
-    const SteadyTime now = std::chrono::steady_clock::now();
-    deadline_ +=
-        std::min(now - std::exchange(last_start_time_, now), SteadyTime::max() - deadline_);
-    return deadline_;
-  }
+  [[nodiscard]] bool is_abandoned() const { return is_abandoned_; }
 
   /// The call does not return before this, so an item's start may use the caller's arguments.
   void count_started_item() {
     const std::scoped_lock lock(mutex_);
+    deadline_.record_start(steady_clock::now());
     --unstarted_count_;
     notify_if_done();
   }
 
-  void set_result(std::size_t index, Result<Value> result) {
+  void set_result(std::size_t index, SteadyTime start_time, Result<Value> result) {
     const std::scoped_lock lock(mutex_);
-    if (index < results_.size()) {
-      if (const SteadyTime now = std::chrono::steady_clock::now();
-          result && remaining_counts_.size() >= kMinOverloadSourceCount &&
-          now - deadline_ < kMaxOverloadExtension * timeout_) {
-        overload_deadline_ = now + timeout_;
-      }
-      results_[index] = std::move(result);
-      if (--remaining_counts_[source_indexes_[index]] == 0) {
-        remaining_counts_.erase(source_indexes_[index]);
-      }
-      notify_if_done();
+    if (is_abandoned_) {
+      return;
     }
+    if (--remaining_counts_[source_indexes_[index]] == 0) {
+      remaining_counts_.erase(source_indexes_[index]);
+      if (result) {
+        deadline_.record_answer(steady_clock::now() - start_time, remaining_counts_.size());
+      }
+    }
+    results_[index] = std::move(result);
+    notify_if_done();
   }
 
-  /// Returns std::nullopt for the results that are missing at the last item's deadline.
-  std::vector<std::optional<Result<Value>>> take_results(DirectoryReaderPool& pool) {
-    constexpr std::chrono::milliseconds kStallCheckInterval{25};
+  /// Returns std::nullopt for the results that are missing at the deadline.
+  std::vector<std::optional<Result<Value>>> take_results(DirectoryReaderPool& pool,
+                                                         ExtensionBudget& budget) {
     std::unique_lock lock(mutex_);
     while (unstarted_count_ > 0 ||
-           (!remaining_counts_.empty() &&
-            std::chrono::steady_clock::now() < std::max(deadline_, overload_deadline_))) {
-      condition_.wait_for(lock, kStallCheckInterval);
+           (!remaining_counts_.empty() && !deadline_.check_expired(steady_clock::now(), budget))) {
+      condition_.wait_for(lock, kDeadlinePollInterval);
       pool.replace_stalled_thread();
     }
+    is_abandoned_ = true;
     return std::exchange(results_, {});
   }
 
@@ -112,11 +97,8 @@ class PendingResults {
   std::vector<std::optional<Result<Value>>> results_;
   std::unordered_map<std::size_t, std::size_t> remaining_counts_;  ///< Of items, by source.
   std::size_t unstarted_count_;
-  SteadyTime deadline_;
-  SteadyTime last_start_time_ = std::chrono::steady_clock::now();
-  const SteadyTime::duration timeout_ =
-      std::min<SteadyTime::duration>(deadline_ - last_start_time_, std::chrono::days{1});
-  SteadyTime overload_deadline_;
+  CallDeadline deadline_;
+  std::atomic<bool> is_abandoned_ = false;
 };
 
 /// Returns the sources whose ranges must fail, so that the others fit in `max_size`.
@@ -142,20 +124,37 @@ std::map<std::size_t, std::uint64_t> find_oversized_sources(std::span<const Rang
   return sizes;
 }
 
+/// Applies `advice` to the whole huge pages within `size` bytes from `address`.
+void advise_storage(void* address, std::size_t size, int advice) {
+  constexpr std::size_t kHugePageSize = std::size_t{2} << 20;
+  if (std::align(kHugePageSize, kHugePageSize, address, size) != nullptr) {
+    ::madvise(address, size / kHugePageSize * kHugePageSize, advice);
+  }
+}
+
 /// Faults on small pages would cost as much as the decryption.
 std::shared_ptr<std::byte[]> allocate_storage(std::size_t size) {
-  constexpr std::size_t kHugePageSize = std::size_t{2} << 20;
   std::shared_ptr<std::byte[]> storage(new std::byte[size]);
-  if (void* address = storage.get(); std::align(kHugePageSize, kHugePageSize, address, size)) {
-    ::madvise(address, size / kHugePageSize * kHugePageSize, MADV_HUGEPAGE);
-  }
+  advise_storage(storage.get(), size, MADV_HUGEPAGE);
   return storage;
+}
+
+/// Returns the caller's reference. An abandoned read can outlast it, and then keeps only the pages
+/// that it writes.
+std::shared_ptr<void> lend_storage(std::shared_ptr<std::byte[]> storage, std::size_t size) {
+  void* const address = storage.get();
+  return {address, [storage = std::move(storage), size](void* bytes) {
+            if (storage.use_count() > 1) {
+              advise_storage(bytes, size, MADV_NOHUGEPAGE);
+              advise_storage(bytes, size, MADV_DONTNEED);
+            }
+          }};
 }
 
 class ConcurrentSourceSet final : public SourceSet {
  public:
   explicit ConcurrentSourceSet(const SourceSetOptions& options)
-      : shared_state_{.free_cache_size = static_cast<std::int64_t>(options.max_cache_size)},
+      : free_cache_size_(static_cast<std::int64_t>(options.max_cache_size)),
         pool_(std::max<std::size_t>(options.thread_count, 1)) {}
 
   Result<> add_sources(const std::vector<std::string>& locations, const SourceSetOptions& options) {
@@ -165,7 +164,7 @@ class ConcurrentSourceSet final : public SourceSet {
     for (const std::string& location : locations) {
       if (!is_url_location(location)) {
         sources_.emplace_back(limit_reads(pool_.make_reader(location), max_read_count),
-                              shared_state_);
+                              free_cache_size_);
         source_clients_.push_back(nullptr);
         continue;
       }
@@ -184,7 +183,7 @@ class ConcurrentSourceSet final : public SourceSet {
       source_clients_.push_back(clients_[url_count++ % thread_count].get());
       sources_.emplace_back(
           limit_reads(make_http_reader(*source_clients_.back(), location), max_read_count),
-          shared_state_);
+          free_cache_size_);
     }
     return {};
   }
@@ -192,17 +191,18 @@ class ConcurrentSourceSet final : public SourceSet {
   std::vector<Result<SourceListing>> list_sources(std::span<const std::size_t> source_indexes,
                                                   const StreamInterval& interval,
                                                   std::chrono::nanoseconds max_age,
-                                                  Deadline deadline) override {
+                                                  Deadline deadline,
+                                                  std::chrono::nanoseconds max_extension) override {
     return run_calls<SourceListing>(
-        source_indexes, deadline,
-        [&](std::size_t index, const ReadDeadline& item_deadline, auto callback) {
-          sources_[source_indexes[index]].list_interval(interval, max_age, item_deadline,
+        source_indexes, deadline, max_extension,
+        [&](std::size_t index, const AbandonmentCheck& is_abandoned, auto callback) {
+          sources_[source_indexes[index]].list_interval(interval, max_age, is_abandoned,
                                                         std::move(callback));
         });
   }
 
   FetchedRanges fetch_ranges(std::span<const RangeRequest> requests, std::size_t max_size,
-                             Deadline deadline) override {
+                             Deadline deadline, std::chrono::nanoseconds max_extension) override {
     const auto oversized = find_oversized_sources(requests, max_size);
     std::vector<std::size_t> source_indexes;
     std::vector<std::size_t> offsets{0};
@@ -212,7 +212,7 @@ class ConcurrentSourceSet final : public SourceSet {
                         (oversized.contains(source_index) ? 0 : range->get_size()));
     }
     const std::shared_ptr<std::byte[]> storage = allocate_storage(offsets.back());
-    const auto start_call = [&](std::size_t index, const ReadDeadline& item_deadline,
+    const auto start_call = [&](std::size_t index, const AbandonmentCheck& is_abandoned,
                                 auto callback) {
       const auto& [source_index, range] = requests[index];
       const std::span bytes(storage.get() + offsets[index], storage.get() + offsets[index + 1]);
@@ -223,12 +223,14 @@ class ConcurrentSourceSet final : public SourceSet {
         callback(bytes);
       } else {
         sources_[source_index].fetch_range(
-            *range, bytes, item_deadline, [storage, bytes, callback](const Result<>& result) {
+            *range, bytes, is_abandoned, [storage, bytes, callback](const Result<>& result) {
               callback(result.map([bytes] { return std::span<const std::byte>(bytes); }));
             });
       }
     };
-    return {run_calls<std::span<const std::byte>>(source_indexes, deadline, start_call), storage};
+    return {
+        run_calls<std::span<const std::byte>>(source_indexes, deadline, max_extension, start_call),
+        lend_storage(storage, offsets.back())};
   }
 
   void add_observations(std::size_t source_index, const SourceObservations& observations) override {
@@ -256,21 +258,20 @@ class ConcurrentSourceSet final : public SourceSet {
   /// callbacks.
   template <typename Value>
   std::vector<Result<Value>> run_calls(std::span<const std::size_t> source_indexes,
-                                       Deadline deadline, const auto& start_call) {
-    const auto pending = std::make_shared<PendingResults<Value>>(source_indexes, deadline);
+                                       Deadline deadline, std::chrono::nanoseconds max_extension,
+                                       const auto& start_call) {
+    const auto pending = std::make_shared<PendingResults<Value>>(
+        source_indexes, CallDeadline(steady_clock::now(), deadline, max_extension));
+    const AbandonmentCheck is_abandoned = [pending] { return pending->is_abandoned(); };
     for (std::size_t index = 0; index < source_indexes.size(); ++index) {
       const auto start_item = [&, pending, index] {
-        const ReadDeadline item_deadline{pending->extend_deadline(),
-                                         [pending] { return pending->is_extended(); }};
+        const auto set_result = [pending, index, now = steady_clock::now()](Result<Value> result) {
+          pending->set_result(index, now, std::move(result));
+        };
         if (const Result<> status = sources_[source_indexes[index]].check_availability(); !status) {
-          pending->set_result(index, tl::unexpected(status.error()));
+          set_result(tl::unexpected(status.error()));
         } else {
-          start_call(index, item_deadline, [pending, index, item_deadline](Result<Value> result) {
-            // A failure after the deadline is a timeout, and counts as no result.
-            if (result || !item_deadline.has_expired()) {
-              pending->set_result(index, std::move(result));
-            }
-          });
+          start_call(index, is_abandoned, set_result);
         }
         pending->count_started_item();
       };
@@ -279,7 +280,7 @@ class ConcurrentSourceSet final : public SourceSet {
     }
     std::vector<Result<Value>> results;
     results.reserve(source_indexes.size());
-    for (auto& result : pending->take_results(pool_)) {
+    for (auto& result : pending->take_results(pool_, extension_budget_)) {
       if (!result) {
         sources_[source_indexes[results.size()]].record_timeout();
         result = make_failure("the request timed out");
@@ -289,7 +290,8 @@ class ConcurrentSourceSet final : public SourceSet {
     return results;
   }
 
-  SourceClient::SharedState shared_state_;
+  std::atomic<std::int64_t> free_cache_size_;
+  ExtensionBudget extension_budget_;
   std::deque<SourceClient> sources_;
   std::vector<HttpClient*> source_clients_;  ///< Null for a directory.
   // These end first, because their threads use the sources.

@@ -34,10 +34,9 @@ struct FetchedRanges {
 };
 
 /// Retrieves listings and ranges from many stamp directories at once. Thread-safe, and concurrent
-/// calls share the connections. Every call returns a result for each item by its deadline. That
-/// moves by the time for which the item waited for the transfer threads, because a timeout closes a
-/// connection, and more handshakes would only add to an overload. For the same reason, each answer
-/// that arrives while 8 or more sources are unfinished renews the timeout, for up to 20 timeouts.
+/// calls share the connections. Every call returns a result for each item by its deadline, which
+/// CallDeadline adjusts to the load, and extends by up to `max_extension`. A timeout ends only the
+/// wait: the request continues in the background, so that its connection stays open.
 ///
 /// A source that has let a request time out fails at once in later calls, until it has answered a
 /// probe in the background. It therefore delays one call, and not each.
@@ -63,12 +62,14 @@ class SourceSet {
   /// changes.
   [[nodiscard]] virtual std::vector<Result<SourceListing>> list_sources(
       std::span<const std::size_t> source_indexes, const StreamInterval& interval,
-      std::chrono::nanoseconds max_age, Deadline deadline) = 0;
+      std::chrono::nanoseconds max_age, Deadline deadline,
+      std::chrono::nanoseconds max_extension = {}) = 0;
 
   /// Takes one request for each range. If the ranges exceed `max_size` bytes together, those of the
   /// largest sources fail.
   [[nodiscard]] virtual FetchedRanges fetch_ranges(std::span<const RangeRequest> requests,
-                                                   std::size_t max_size, Deadline deadline) = 0;
+                                                   std::size_t max_size, Deadline deadline,
+                                                   std::chrono::nanoseconds max_extension = {}) = 0;
 
   /// As in RollbackDetector. list_sources() fails for a source that has been rolled back.
   virtual void add_observations(std::size_t source_index,

@@ -14,9 +14,6 @@ namespace {
 
 Result<std::optional<std::string>> read_from_directory(const std::filesystem::path& path,
                                                        const SourceRead& read) {
-  if (read.deadline.has_expired()) {
-    return make_failure("the read timed out");
-  }
   // A missing directory may be an unmounted file system, so its files are not known to be gone.
   CURLEW_ASSIGN_OR_RETURN(
       const FileDescriptor directory,
@@ -67,14 +64,17 @@ class ReadLimiter {
 
   void start_next_read() {
     std::unique_lock lock(mutex_);
-    if (queue_.empty()) {
-      ++free_count_;
-      return;
+    for (; !queue_.empty(); lock.lock()) {
+      auto [read, callback] = std::move(queue_.front());
+      queue_.pop_front();
+      lock.unlock();
+      if (!read.is_abandoned()) {
+        start_read(std::move(read), std::move(callback));
+        return;
+      }
+      callback(make_failure("the read timed out"));
     }
-    auto [read, callback] = std::move(queue_.front());
-    queue_.pop_front();
-    lock.unlock();
-    start_read(std::move(read), std::move(callback));
+    ++free_count_;
   }
 
   const SourceReader reader_;
@@ -96,11 +96,11 @@ SourceReader make_http_reader(HttpClient& client, std::string base_url) {
     HttpRequest request{
         .url = read.is_index_file ? fmt::format("{}{}/{}", base_url, kIndexDirectoryName, read.name)
                                   : base_url + escape_url_text(read.name),
-        .deadline = read.deadline.time,
+        .deadline = std::chrono::steady_clock::now() + kMaxAbandonedReadAge,
         .max_body_size = kMaxIndexFileSize,
         .range_destination = read.destination,
         .range_offset = read.offset,
-        .is_extended = read.deadline.is_extended};
+        .is_extended = std::not_fn(read.is_abandoned)};
     const int expected_status = read.is_index_file ? 200 : 206;
     client.start_request(std::move(request), [expected_status, callback = std::move(callback)](
                                                  Result<HttpResponse> response) {

@@ -12,29 +12,26 @@
 
 namespace curlew {
 
-/// As in HttpRequest.
-struct ReadDeadline {
-  SteadyTime time;
-  std::function<bool()> is_extended;
+/// Returns true once nobody waits for a read. Thread-safe.
+using AbandonmentCheck = std::function<bool()>;
 
-  [[nodiscard]] bool has_expired() const {
-    return std::chrono::steady_clock::now() >= time && !is_extended();
-  }
-};
+/// An abandoned read is not started. If it has started, it continues up to this age, because ending
+/// it closes its connection, and a new handshake costs as much as 50 requests.
+inline constexpr std::chrono::seconds kMaxAbandonedReadAge{10};
 
 struct SourceRead {
   std::string name;
   bool is_index_file = false;  ///< Asks for a whole file of the index directory.
   std::uint64_t offset = 0;
   std::span<std::byte> destination;  ///< Of a stamp file's range. It must outlive the callback.
-  ReadDeadline deadline;
+  AbandonmentCheck is_abandoned;
 };
 
 /// Gets an index file's contents, an empty string for a range, or std::nullopt for a missing file.
 using SourceReadCallback = std::function<void(Result<std::optional<std::string>>)>;
 
 /// Starts a read from one source, without blocking. Thread-safe. The callback runs on another
-/// thread: at the deadline for HTTP, but possibly never for a stalled file system.
+/// thread, but possibly never for a stalled file system.
 using SourceReader = std::function<void(SourceRead, SourceReadCallback)>;
 
 /// `client` must outlive the result.

@@ -30,6 +30,7 @@ struct File {
 struct Source {
   std::vector<File> files{1};
   SourceListing listing{.version = {.index_id = 1}, .watermark_ns = kStartNs};
+  std::int64_t lag_ns = 0;  ///< Of its watermark.
   bool is_stalled = false;  ///< Its watermark does not advance.
   bool is_damaging = false;
 

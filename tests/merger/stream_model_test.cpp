@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <random>
+#include <ranges>
 
 namespace curlew::stream_model {
 namespace {
@@ -31,6 +32,28 @@ class World {
     copy_count_ = 1 + static_cast<std::uint32_t>(draw_index(2));
     // With both, events are lost for good.
     loses_disks_ = draw_index(2) == 0;
+  }
+
+  /// Without faults, but each source's watermark lags by its own time. Returns the most merges of
+  /// any slice.
+  int run_lagging_scenario() {
+    has_faults_ = false;
+    sources_.resize(20);
+    source_partitions_.resize(sources_.size());
+    names_.clear();
+    for (Source& source : sources_) {
+      names_.push_back({.name = fmt::format("host{:02}", names_.size())});
+      source.lag_ns = static_cast<std::int64_t>(draw_index(200)) * kTickNs;
+      source.listing.watermark_ns -= source.lag_ns;
+    }
+    for (std::int64_t tick = 0; tick < kFaultTickCount + 300; ++tick) {
+      for (Source& source : sources_) {
+        source.append_event(now_ns_ - source.lag_ns);
+      }
+      run_tick();
+    }
+    check_final_revisions();
+    return std::ranges::max(merge_counts_ | std::views::values);
   }
 
   void run_scenario() {
@@ -116,6 +139,7 @@ class World {
       if (events.empty() && bases.size() == 1) {
         return std::nullopt;
       }
+      ++world_.merge_counts_[job_.slice_index];
       world_.coverage_.join_count += bases.size() > 1 ? 1 : 0;
       for (const MergeBase& base : bases) {
         EXPECT_TRUE(loaded_ids_.contains(base.manifest->data.id));
@@ -319,7 +343,7 @@ class World {
         source.files.emplace_back();
       }
       if (!source.is_stalled && draw_index(2) == 0) {
-        source.listing.watermark_ns = now_ns_ - kTickNs;
+        source.listing.watermark_ns = now_ns_ - kTickNs - source.lag_ns;
       }
     }
     now_ns_ += kTickNs;
@@ -384,7 +408,8 @@ class World {
   std::vector<Source> sources_;
   std::vector<int> source_partitions_;
   std::vector<Merger> mergers_;
-  std::vector<Events> data_;  ///< By SliceData::id.
+  std::vector<Events> data_;                  ///< By SliceData::id.
+  std::map<std::int64_t, int> merge_counts_;  ///< By slice.
   std::uint32_t copy_count_ = 1;
   bool loses_disks_ = false;
   bool has_faults_ = true;
@@ -401,6 +426,13 @@ TEST(StreamModelTest, EveryRevisionIsItsRangesAndTheFinalOnesHaveEveryEventOnce)
   EXPECT_GT(coverage.join_count, 100U);
   EXPECT_GT(coverage.inherited_deletion_count, 1000U);
   EXPECT_GT(coverage.takeover_count, 1000U);
+}
+
+TEST(StreamModelTest, LaggingSourcesCauseOneRevisionOfASliceTogether) {
+  Coverage coverage;
+  for (std::uint32_t seed = 0; seed < 20; ++seed) {
+    EXPECT_EQ(World(seed, coverage).run_lagging_scenario(), 2) << seed;
+  }
 }
 
 }  // namespace

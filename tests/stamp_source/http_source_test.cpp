@@ -211,6 +211,27 @@ TEST_F(HttpSourceTest, SourcesBehindOneBottleneckDoNotTimeOutWhileAnswersArrive)
   EXPECT_FALSE(listings.back());
 }
 
+TEST_F(HttpSourceTest, TimeoutLeavesTheConnectionOpen) {
+  const ScriptedHttpServer server([this](const std::string& request, const auto& send) {
+    is_silent_.wait(true);
+    serve_file(request, send);
+  });
+  // With this many sources, each has one connection.
+  const auto sources = SourceSet::create(std::vector(4000, server.get_url()), {}).value();
+  const auto fetch_range = [&](SourceSet::Deadline deadline) {
+    return sources->fetch_ranges(std::array{RangeRequest{0, &range_}}, 4096, deadline)
+        .results[0]
+        .has_value();
+  };
+  EXPECT_FALSE(fetch_range(std::chrono::steady_clock::now() + std::chrono::milliseconds{100}));
+  is_silent_ = false;
+  is_silent_.notify_all();
+  for (const auto deadline = get_distant_deadline(); !fetch_range(deadline);) {
+    ASSERT_LT(std::chrono::steady_clock::now(), deadline);
+  }
+  EXPECT_EQ(server.get_connection_count(), 1);
+}
+
 TEST(SourceLocationTest, RefusesUnsafeUrlsWithoutQuotingThem) {
   const TemporaryDirectory directory;
   for (const std::string url : {"https://user:secret@host/", "ftp://secret/",

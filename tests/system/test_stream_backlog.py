@@ -1,8 +1,11 @@
-"""Tests one merger on finished files in directories: its memory, its retention and its errors."""
+"""Tests one merger on finished files: its memory, its timeouts and its errors."""
 
+import http.server
 import json
 import shutil
 import subprocess
+import threading
+import time
 from pathlib import Path
 
 import pytest
@@ -53,6 +56,47 @@ def test_slice_far_above_the_memory_limit_is_merged_within_it(tmp_path: Path) ->
         assert (check.returncode, reader.wait()) == (0, 0), check.stderr
     assert json.loads(check.stdout)["event_count"] > 70e6
     shutil.rmtree(tmp_path)
+
+
+@pytest.mark.parametrize("slow_count", [1, SOURCE_COUNT])
+def test_backlog_is_merged_once_although_sources_exceed_the_timeout(
+    tmp_path: Path, slow_count: int
+) -> None:
+    generate_sources(tmp_path, 10_000, "10s")
+    resume_times: dict[int, float] = {}
+
+    class Handler(http.server.BaseHTTPRequestHandler):
+        """A slow source pauses for two timeouts from its first range request."""
+
+        def do_GET(self) -> None:
+            body = (tmp_path / "hosts" / self.path[1:]).read_bytes()
+            if byte_range := self.headers["Range"]:
+                first, last = map(int, byte_range.removeprefix("bytes=").split("-"))
+                body = body[first : last + 1]
+                if (index := int(self.path.split("/")[1])) < slow_count:
+                    now = time.monotonic()
+                    time.sleep(max(0, resume_times.setdefault(index, now + 2) - now))
+            self.send_response(206 if byte_range else 200)
+            self.send_header("Content-Length", str(len(body)))
+            self.end_headers()
+            self.wfile.write(body)
+
+    class Server(http.server.ThreadingHTTPServer):
+        request_queue_size = 256
+
+    with Server(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        url = f"http://127.0.0.1:{server.server_port}"
+        sources = tmp_path / "sources"
+        sources.write_text(sources.read_text().replace(f"{tmp_path}/hosts", url))
+        end_ns = START_NS + 10 * 10**9
+        result = run_program("curlewctl", *list_arguments(tmp_path, "--to", end_ns), timeout=120)
+        server.shutdown()
+    assert result.returncode == 0, result.stderr
+    assert len(resume_times) == min(slow_count, SOURCE_COUNT - 1)  # One source is idle.
+    options = ["--merger", tmp_path / "output", "--to", end_ns, "--format=manifests"]
+    lines = run_program("curlewctl", "follow", *options).stdout.splitlines()
+    assert [json.loads(line)["revision"] for line in lines] == [1] * 20
 
 
 def test_retention_deletes_slices_and_the_reader_says_so(tmp_path: Path) -> None:

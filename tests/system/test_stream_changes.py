@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import os
 import random
 import struct
 import subprocess
@@ -195,6 +196,30 @@ def test_restarted_merger_rejects_a_host_that_was_rolled_back(
     result = follow_until(lost_ns + SLICE_NS, "--from", lost_ns)
     assert result.returncode == 1
     assert "no longer have its events: a;" in result.stderr
+
+
+def test_file_that_is_renamed_during_the_check_is_listed_by_its_new_name(
+    stream: DirectoryStream,
+) -> None:
+    stream.write_file("a/feed.00000000.stamps", [stream.start_ns + 100_000_000])
+    stream.start_publishers()
+    stream.start_mergers()
+    wait_until(stream.list_merged_files, "the file")
+    for name in ("a", "merger0", "merger1"):
+        stream.kill_process(name)
+    final_path = stream.directory / "a/feed.00000000.stamps"
+    open_path = final_path.rename(final_path.with_suffix(".open.stamps"))
+    # The command scans the files, and then blocks on this pipe.
+    (stream.directory / "merger0/status").unlink()
+    os.mkfifo(stream.directory / "merger0/status")
+    arguments = ["list-merged", "a", "--source=a", "--copies=1", *stream.merger_options]
+    with start_program(
+        "curlewctl", *arguments, cwd=stream.directory, stdout=subprocess.PIPE
+    ) as command:
+        with (stream.directory / "merger0/status").open("wb") as pipe:
+            open_path.rename(final_path)
+            Path(pipe.name).unlink()
+        assert command.communicate(timeout=60)[0] == "a/feed.00000000.stamps\n"
 
 
 def test_two_locations_of_one_merger_are_not_two_copies(stream: DirectoryStream) -> None:
