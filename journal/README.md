@@ -18,7 +18,7 @@ Each entry lists the bugs that it closes.
 | Restarts | [tagged-calibration](tagged-calibration.md), [clock-guards](clock-guards.md), [suspend-check](suspend-check.md) |
 | The audit | [audit-evidence](audit-evidence.md) |
 | The result store | [majority-store](majority-store.md) |
-| The live stream | [live-stream](live-stream.md), [stream-sources](stream-sources.md), [merge-kernel](merge-kernel.md), [stream-check](stream-check.md) |
+| The live stream | [live-stream](live-stream.md), [stream-sources](stream-sources.md), [merge-kernel](merge-kernel.md), [stream-check](stream-check.md), [stream-rollback](stream-rollback.md), [stream-overload](stream-overload.md) |
 | Speed and scale | [where-the-time-goes](where-the-time-goes.md), [load-shedding](load-shedding.md), [warmup-snapshots](warmup-snapshots.md), [simulation-cost](simulation-cost.md), [audit-speed](audit-speed.md) |
 | Operators | [fleet-incidents](fleet-incidents.md), [advise](advise.md) |
 
