@@ -115,7 +115,7 @@ events of 48 s, on real disks. Both reads of it found every event once and in or
 | 8, two copies | 0f6644d0; the mergers started up to 15 s apart | 42, and 57 for the first to start | 83 to 110 |
 
 **Eight mergers give 2.5 times one, or 3.4 times without the start; the target of 6.5 is missed.** With the long timeout they gave 4.0 and about 8 times, in one run.
-So the division of the work scales, and [the timeouts](bug-stream-timeouts-feed-overload.md) do not. A merger takes 70 to 94 ns an event here, against 47 on the quiet machine. Its nodes spent a quarter of their cores in the kernel.
+So the division of the work scales, and the timeouts did not. [A later change](stream-overload.md) replaced them. A merger takes 70 to 94 ns an event here, against 47 on the quiet machine. Its nodes spent a quarter of their cores in the kernel.
 
 | Where an eight-merger run's 37 s go | Limit | Measured |
 | --- | --- | --- |
