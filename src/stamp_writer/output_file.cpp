@@ -29,20 +29,24 @@ StampOutputFile::StampOutputFile(const std::filesystem::path& path, FileNumberAl
 }
 
 // A mapping keeps the lock's open file description alive. Unlike a descriptor, it can be excluded
-// from fork(), so a child does not keep a dead writer's lock. Without a mapping, as at the limit of
-// open files, the writer's own descriptor has the lock. Recording does not depend on the lock.
+// from fork(), so a child does not keep a dead writer's lock. Recording does not depend on the
+// lock.
 void StampOutputFile::lock_file() {
-  const OwnedDescriptor descriptor = OwnedDescriptor::open_path(path_, O_RDWR | O_NOFOLLOW);
-  if (void* const address = ::mmap(nullptr, 1, PROT_NONE, MAP_PRIVATE, descriptor.get_number(), 0);
-      address != MAP_FAILED) {
-    lock_mapping_.reset(address);
-    ::madvise(address, 1, MADV_DONTFORK);
-  }
   struct flock range {};
   range.l_type = F_WRLCK;
   range.l_start = kWriterLockOffset;
   range.l_len = 1;
-  ::fcntl((lock_mapping_ ? descriptor : descriptor_).get_number(), F_OFD_SETLK, &range);
+  OwnedDescriptor descriptor = OwnedDescriptor::open_path(path_, O_RDWR | O_NOFOLLOW);
+  if (void* const address = ::mmap(nullptr, 1, PROT_NONE, MAP_PRIVATE, descriptor.get_number(), 0);
+      address != MAP_FAILED) {
+    lock_mapping_.reset(address);
+    ::madvise(address, 1, MADV_DONTFORK);
+    ::fcntl(descriptor.get_number(), F_OFD_SETLK, &range);
+  }
+  descriptor.close_descriptor();
+  // This fails if the mapping has the lock. There is no mapping at the limit of open files, and on
+  // overlayfs it keeps only the underlying file alive, so the lock has ended with `descriptor`.
+  ::fcntl(descriptor_.get_number(), F_OFD_SETLK, &range);
 }
 
 void StampOutputFile::register_writer(std::uint64_t writer_id) const {

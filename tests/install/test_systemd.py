@@ -169,6 +169,7 @@ def check_stream(container: Container) -> None:
     check_events(writer_output, container.run_shell("curlewctl merge /var/lib/curlew-stamps/*s"))
     command = "timeout 120 curlewctl follow --merger /var/lib/curlew-stream --to now"
     check_events(writer_output, container.run_shell(command))
+    assert "warning" not in container.run_shell("journalctl -u curlew-publish")
 
 
 def check_server_units(container: Container) -> None:

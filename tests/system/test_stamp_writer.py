@@ -8,6 +8,7 @@ import sys
 from pathlib import Path
 
 import pytest
+from namespaces import requires_mount_namespace
 from programs import SOURCE_DIRECTORY, run_program, start_program, wait_until
 
 PREAMBLE = f"""
@@ -39,6 +40,33 @@ def merge_event_ids(*paths: Path) -> tuple[list[int], bool]:
 
 def run_script(directory: Path, script: str) -> None:
     result = run_program(sys.executable, "-B", "-c", PREAMBLE + script, cwd=directory, timeout=60)
+    assert (result.returncode, result.stderr) == (0, "")
+
+
+@requires_mount_namespace
+@pytest.mark.parametrize(
+    "mount_options", ["-t tmpfs", "-t overlay -o lowerdir=lower,upperdir=upper,workdir=work"]
+)
+def test_file_is_locked_while_its_writer_is_open(tmp_path: Path, mount_options: str) -> None:
+    script = """
+import fcntl, struct
+def is_locked():
+    with open("stamps") as file:
+        request = struct.pack("hhqqi4x", fcntl.F_RDLCK, 0, 2**62, 1, 0)
+        return fcntl.fcntl(file, fcntl.F_OFD_GETLK, request)[0] != fcntl.F_UNLCK
+assert is_locked()
+writer.close()
+assert not is_locked()
+"""
+    # The upper directory of an overlay cannot be on an overlay, as tmp_path may be.
+    setup = (
+        f"mount -t tmpfs none {tmp_path}; cd {tmp_path}; mkdir lower upper work output; "
+        f'mount {mount_options} none output; cd output; exec "$@"'
+    )
+    result = run_program(
+        *("/usr/bin/unshare", "--mount", "sh", "-ec", setup, "sh"),
+        *(sys.executable, "-B", "-c", PREAMBLE + script),
+    )
     assert (result.returncode, result.stderr) == (0, "")
 
 
