@@ -88,8 +88,7 @@ std::optional<ShardHeader> decode_shard_header(ByteView payload) {
   return ShardHeader{.start_time = UnixTime{since_epoch}, .run = std::move(run)};
 }
 
-std::optional<Tally> decode_tally(ByteView payload, const RunDescription& run) {
-  Tally tally(run);
+bool merge_encoded_tally(ByteView payload, Tally& tally) {
   ByteReader reader(payload);
   std::uint64_t tag = 0;
   batch_format::Decoder{reader}(tag);
@@ -98,19 +97,24 @@ std::optional<Tally> decode_tally(ByteView payload, const RunDescription& run) {
   };
   const auto decode_tagged = [&](auto&... fields) { return decode_untagged(tag, fields...); };
   TallyData& data = tally.get_data();
-  bool is_valid = false;
   if (tag == kTallyVersion5Tag) {
-    is_valid = decode_fields(payload, tag, data);
-  } else if (tag == kTallyVersion4Tag) {
-    is_valid = decode_tagged(data);
-  } else if (tag == kTallyVersion3Tag) {
-    is_valid = std::apply(decode_tagged, TallyData::tie_version_3_fields(data));
-  } else if (tag == kTallyVersion2Tag) {
-    is_valid = std::apply(decode_tagged, TallyData::tie_version_2_fields(data));
-  } else {
-    is_valid = std::apply(decode_untagged, TallyData::tie_version_1_fields(data));
+    return decode_fields(payload, tag, data);
   }
-  return is_valid ? std::optional{std::move(tally)} : std::nullopt;
+  if (tag == kTallyVersion4Tag) {
+    return decode_tagged(data);
+  }
+  if (tag == kTallyVersion3Tag) {
+    return std::apply(decode_tagged, TallyData::tie_version_3_fields(data));
+  }
+  if (tag == kTallyVersion2Tag) {
+    return std::apply(decode_tagged, TallyData::tie_version_2_fields(data));
+  }
+  return std::apply(decode_untagged, TallyData::tie_version_1_fields(data));
+}
+
+std::optional<Tally> decode_tally(ByteView payload, const RunDescription& run) {
+  Tally tally(run);
+  return merge_encoded_tally(payload, tally) ? std::optional{std::move(tally)} : std::nullopt;
 }
 
 std::optional<Duration> decode_wall_time(ByteView payload) {

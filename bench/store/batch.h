@@ -52,6 +52,10 @@ struct ShardHeader {
 [[nodiscard]] Bytes encode_tally(const Tally& tally);
 [[nodiscard]] Bytes encode_wall_time(Duration wall_time);
 
+/// Takes time in proportion to `payload`, and not to the run's host count. Returns false for a
+/// malformed payload, a part of which `tally` may then have.
+[[nodiscard]] bool merge_encoded_tally(ByteView payload, Tally& tally);
+
 // Each decoder returns std::nullopt for a malformed payload.
 [[nodiscard]] std::optional<ShardHeader> decode_shard_header(ByteView payload);
 [[nodiscard]] std::optional<Tally> decode_tally(ByteView payload, const RunDescription& run);

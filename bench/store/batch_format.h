@@ -15,6 +15,7 @@
 
 // The encoding of batch payloads that bench/docs/store-format.md specifies. Every element takes at
 // least one byte, so a decoder allocates in proportion to its input or to the size of its run.
+// A decoder merges each accumulator into the value that it already has.
 namespace curlew::batch_format {
 
 constexpr std::uint64_t encode_zigzag(std::int64_t value) {
@@ -98,7 +99,9 @@ template <accumulators::Scalar Type>
 void decode_field(Type& scalar, auto& decoder) {
   std::uint64_t code = 0;
   decoder(code);
-  scalar.value = code == 0 ? Type::kIdentity : decode_zigzag(code - 1);
+  if (code != 0) {
+    scalar.add_value(decode_zigzag(code - 1));
+  }
 }
 
 void encode_field(const accumulators::NamedScalars auto& scalars, Encoder& encoder) {
@@ -139,24 +142,26 @@ void encode_field(const Cells auto& array, Encoder& encoder) {
   }
 }
 
-void decode_run(Cells auto& array, auto& decoder) {
+/// Returns the index after the run, which must not start before `min_index`.
+std::size_t decode_run(Cells auto& array, std::size_t min_index, auto& decoder) {
   std::size_t index = 0;
   decoder(index);
-  // Ascending runs never move the stored cells.
-  decoder.get_reader().require_valid(index >=
-                                     array.get_first_index() + array.get_stored_cells().size());
+  // Of ascending runs, only the first can move the stored cells.
+  decoder.get_reader().require_valid(index >= min_index);
   decoder.decode_elements([&] {
     decoder.get_reader().require_valid(index < array.get_index_limit());
     if (!decoder.get_reader().has_failed()) {
       decoder(array.get_cell(index++));
     }
   });
+  return index;
 }
 
-void decode_field(Cells auto& array, DenseDecoder& decoder) { decode_run(array, decoder); }
+void decode_field(Cells auto& array, DenseDecoder& decoder) { decode_run(array, 0, decoder); }
 
 void decode_field(Cells auto& array, Decoder& decoder) {
-  decoder.decode_elements([&] { decode_run(array, decoder); });
+  std::size_t end_index = 0;
+  decoder.decode_elements([&] { end_index = decode_run(array, end_index, decoder); });
 }
 
 }  // namespace curlew::batch_format

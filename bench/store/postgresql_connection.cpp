@@ -21,7 +21,9 @@ using ResultHandle = std::unique_ptr<PGresult, decltype(&PQclear)>;
 /// No server setting limits the wait for a standby, and a lost machine sends no TCP reset.
 constexpr std::chrono::seconds kInactivityTimeout{10};
 constexpr std::chrono::milliseconds kStopCheckInterval{20};
-constexpr Oid kByteaType = 17;
+constexpr Oid kBigintType = 20;
+constexpr Oid kIntegerType = 23;
+constexpr int kBinaryFormat = 1;
 constexpr std::string_view kIndexCorruptedState = "XX002";
 
 // A connection pooler may run each transaction in another session, so none relies on a session's
@@ -58,15 +60,20 @@ bool is_login_refused(const PGconn& connection) {
              [&](const char* phrase) { return message.find(phrase) != std::string_view::npos; });
 }
 
+/// Results are binary, because the text format doubles the size of a payload.
 std::string read_column(const PGresult& result, int row_index, int column_index) {
-  const char* text = PQgetvalue(&result, row_index, column_index);
-  if (PQftype(&result, column_index) != kByteaType) {
-    return text;
+  std::string bytes(PQgetvalue(&result, row_index, column_index),
+                    PQgetlength(&result, row_index, column_index));
+  const Oid type = PQftype(&result, column_index);
+  if (bytes.empty() || (type != kBigintType && type != kIntegerType)) {
+    return bytes;
   }
-  std::size_t byte_count = 0;
-  const std::unique_ptr<unsigned char, decltype(&PQfreemem)> bytes(
-      PQunescapeBytea(reinterpret_cast<const unsigned char*>(text), &byte_count), PQfreemem);
-  return {bytes.get(), bytes.get() + byte_count};
+  // Big-endian two's complement.
+  std::int64_t value = (bytes.front() & 0x80) != 0 ? -1 : 0;
+  for (const unsigned char byte : bytes) {
+    value = value << 8 | byte;
+  }
+  return std::to_string(value);
 }
 
 std::vector<SqlRow> read_rows(const PGresult& result) {
@@ -158,8 +165,12 @@ Result<ConnectionHandle> open_handle(const std::string& url, const std::stop_tok
 /// Sends all statements of a call as one pipeline, which takes one round trip.
 class PostgresqlConnection final : public SqlConnection {
  public:
-  PostgresqlConnection(ConnectionHandle connection, StoreAccess access, std::stop_token stop_token)
-      : connection_(std::move(connection)), access_(access), stop_token_(std::move(stop_token)) {
+  PostgresqlConnection(ConnectionHandle connection, StoreAccess access,
+                       std::vector<SqlStatement> rebuild_statements, std::stop_token stop_token)
+      : connection_(std::move(connection)),
+        access_(access),
+        rebuild_statements_(std::move(rebuild_statements)),
+        stop_token_(std::move(stop_token)) {
     PQsetnonblocking(connection_.get(), 1);
     PQenterPipelineMode(connection_.get());
     PQsetErrorContextVisibility(connection_.get(), PQSHOW_CONTEXT_NEVER);
@@ -182,8 +193,7 @@ class PostgresqlConnection final : public SqlConnection {
     error_state_.clear();
     auto result = run_operation();
     if (!result && access_ == StoreAccess::kWrite && error_state_ == kIndexCorruptedState &&
-        run_transaction(std::array{SqlStatement{"REINDEX TABLE curlew_batches"},
-                                   SqlStatement{"REINDEX TABLE curlew_run_stores"}})) {
+        run_transaction(rebuild_statements_)) {
       return run_operation();
     }
     return result;
@@ -232,7 +242,7 @@ class PostgresqlConnection final : public SqlConnection {
       if (const auto* bytes = std::get_if<ByteView>(&parameter)) {
         values[index] = reinterpret_cast<const char*>(bytes->data());
         lengths[index] = static_cast<int>(bytes->size());
-        binary_flags[index] = 1;
+        binary_flags[index] = kBinaryFormat;
       } else {
         const auto* integer = std::get_if<std::int64_t>(&parameter);
         texts[index] = integer ? std::to_string(*integer) : std::get<std::string>(parameter);
@@ -241,7 +251,7 @@ class PostgresqlConnection final : public SqlConnection {
       ++index;
     }
     if (PQsendQueryParams(connection_.get(), statement.text, static_cast<int>(count), nullptr,
-                          values.data(), lengths.data(), binary_flags.data(), 0) == 0) {
+                          values.data(), lengths.data(), binary_flags.data(), kBinaryFormat) == 0) {
       return make_connection_failure();
     }
     return {};
@@ -307,16 +317,18 @@ class PostgresqlConnection final : public SqlConnection {
   std::string error_state_;
   ConnectionHandle connection_;
   StoreAccess access_;
+  std::vector<SqlStatement> rebuild_statements_;
   std::stop_token stop_token_;
 };
 
 }  // namespace
 
-Result<std::unique_ptr<SqlConnection>> connect_to_postgresql(const std::string& url,
-                                                             StoreAccess access,
-                                                             const std::stop_token& stop_token) {
+Result<std::unique_ptr<SqlConnection>> connect_to_postgresql(
+    const std::string& url, StoreAccess access, std::vector<SqlStatement> rebuild_statements,
+    const std::stop_token& stop_token) {
   CURLEW_ASSIGN_OR_RETURN(ConnectionHandle handle, open_handle(url, stop_token));
-  auto connection = std::make_unique<PostgresqlConnection>(std::move(handle), access, stop_token);
+  auto connection = std::make_unique<PostgresqlConnection>(
+      std::move(handle), access, std::move(rebuild_statements), stop_token);
   // For a writer, the empty transaction only checks the server's settings.
   const std::array barrier{SqlStatement{kReadBarrier}};
   CURLEW_RETURN_IF_ERROR(connection->commit_transaction(

@@ -4,6 +4,7 @@
 #include <array>
 #include <functional>
 #include <iterator>
+#include <utility>
 
 #include "bench/store/node_archive.h"
 #include "common/text.h"
@@ -13,6 +14,8 @@ namespace {
 
 /// A store that damages this many copies of one batch needs to be replaced.
 constexpr std::uint32_t kMaxCopyCount = 16;
+
+constexpr std::uint32_t kReadAheadCount = 64;
 
 // A row that an unacknowledged attempt left is visible before it is durable. DO NOTHING would write
 // no log record and so wait for no disk or standby. The update does wait, and the log is flushed
@@ -35,6 +38,14 @@ SqlStatement make_insert_statement(const Batch& batch, std::uint32_t copy_index)
 /// Returns 0 for a damaged column, which then fails the checksum.
 std::uint32_t parse_column(const std::string& text) {
   return parse_integer<std::uint32_t>(text).value_or(0);
+}
+
+/// `row` starts with is_last, checksum and payload.
+Batch parse_batch(const BatchKey& key, const SqlRow& row) {
+  return {.key = key,
+          .is_last = parse_column(row[0]) != 0,
+          .checksum = parse_column(row[1]),
+          .payload = Bytes(row[2].begin(), row[2].end())};
 }
 
 /// Returns an upper bound for the result of join_names(), because a name can contain the separator.
@@ -185,8 +196,41 @@ Result<> ResultStore::commit_another_copy(const Batch& batch) {
                           describe_batch(key), kMaxCopyCount);
 }
 
+Result<> ResultStore::read_ahead(const BatchKey& key) {
+  const bool is_consecutive = std::exchange(next_key_, key) == key;
+  ++next_key_.sequence;
+  if (!is_consecutive ||
+      (get_header_key(key) == get_header_key(ahead_end_) && key.sequence < ahead_end_.sequence)) {
+    return {};
+  }
+  ahead_batches_.clear();
+  ahead_end_ = key;
+  ahead_end_.sequence += kReadAheadCount;
+  const auto rows = run_query(
+      "SELECT is_last, checksum, payload, sequence FROM curlew_batches WHERE run_id = $1"
+      " AND shard = $2 AND start_id = $3 AND sequence >= $4 AND sequence < $5 AND copy_index = 0",
+      {key.run_id, key.shard_index, key.start_id, key.sequence, ahead_end_.sequence});
+  if (!rows) {
+    // After damage, each batch is read by itself, so that only the damaged ones fail.
+    return rows.error().kind == ErrorKind::kFailure ? tl::unexpected(rows.error()) : Result<>{};
+  }
+  for (BatchKey row_key = key; const SqlRow& row : *rows) {
+    row_key.sequence = parse_column(row[3]);
+    if (Batch batch = parse_batch(row_key, row); batch.checksum == compute_checksum(batch)) {
+      ahead_batches_.emplace(row_key, std::move(batch));
+    }
+  }
+  return {};
+}
+
 Result<std::optional<Batch>> ResultStore::read_batch(const BatchReference& reference) {
   const BatchKey& key = reference.key;
+  if (layout_ == StoreLayout::kCurrent && !reference.row_id && reference.copy_index == 0) {
+    CURLEW_RETURN_IF_ERROR(read_ahead(key));
+    if (const auto entry = ahead_batches_.extract(key)) {
+      return std::move(entry.mapped());
+    }
+  }
   const std::string select = layout_ == StoreLayout::kNodeArchive
                                  ? "SELECT compressed_row FROM rows"
                                  : "SELECT is_last, checksum, payload FROM curlew_batches";
@@ -204,10 +248,7 @@ Result<std::optional<Batch>> ResultStore::read_batch(const BatchReference& refer
   for (const SqlRow& row : rows) {
     std::optional<Batch> batch = layout_ == StoreLayout::kNodeArchive
                                      ? decode_archived_batch(row[0])
-                                     : Batch{.key = key,
-                                             .is_last = parse_column(row[0]) != 0,
-                                             .checksum = parse_column(row[1]),
-                                             .payload = Bytes(row[2].begin(), row[2].end())};
+                                     : parse_batch(key, row);
     if (batch && batch->key == key && batch->checksum == compute_checksum(*batch)) {
       return batch;
     }

@@ -56,7 +56,8 @@ class ResultStore {
   /// different intact contents under the same key are an input error.
   [[nodiscard]] Result<> commit_batches(std::span<const Batch> batches, const RunStores& stores);
 
-  /// Returns std::nullopt if the copy is absent or fails its checksum.
+  /// Returns std::nullopt if the copy is absent or fails its checksum. Reads of consecutive batches
+  /// share a query.
   [[nodiscard]] Result<std::optional<Batch>> read_batch(const BatchReference& reference);
 
   /// Lists the batches of `run_id` or of all runs from the index, in no order. For a node's
@@ -98,12 +99,18 @@ class ResultStore {
   Result<std::vector<BatchReference>> list_archived_batches();
   const char* get_key_columns() const;
   Result<> commit_another_copy(const Batch& batch);
+  Result<> read_ahead(const BatchKey& key);
 
   std::string name_;
   SqlDialect dialect_;
   std::unique_ptr<SqlConnection> connection_;
   StoreLayout layout_ = StoreLayout::kEmpty;
   std::string store_id_;
+  /// The successor of the last key that read_batch() got.
+  BatchKey next_key_;
+  /// The intact first copies in the range of the last read-ahead, which ends before `ahead_end_`.
+  std::map<BatchKey, Batch> ahead_batches_;
+  BatchKey ahead_end_;
 };
 
 }  // namespace curlew

@@ -83,6 +83,7 @@ class ShardReader {
   }
 
   void finish_shard(const ShardStart& start, const ShardDelivery& delivery) {
+    tally_.merge_from(shard_tally_);
     if (start.other_start_count > 0) {
       storage_.missing.push_back(fmt::format("{} has {} starts, and only \"{}\" is scored", name_,
                                              start.other_start_count + 1,
@@ -96,7 +97,7 @@ class ShardReader {
     } else if (!is_finished_) {
       storage_.missing.push_back(
           fmt::format("{} did not finish: no batch after {}, and no probe after {}", name_,
-                      next_sequence_ - 1, format_duration(run_.warmup + probed_duration_)));
+                      next_sequence_ - 1, format_duration(run_.warmup + get_probed_duration())));
     } else if (delivery.unacknowledged_count > 0) {
       storage_.missing.push_back(name_ + " has no acknowledgement of its last batch");
     }
@@ -124,15 +125,13 @@ class ShardReader {
       is_finished_ = wall_time.has_value();
       return is_finished_;
     }
-    const std::optional<Tally> tally = decode_tally(batch.payload, run_);
-    if (tally) {
-      tally_.merge_from(*tally);
-      const auto& seconds = tally->get_data().seconds;
-      probed_duration_ = std::max<Duration>(
-          probed_duration_,
-          std::chrono::seconds(seconds.get_first_index() + seconds.get_stored_cells().size()));
-    }
-    return tally.has_value();
+    return merge_encoded_tally(batch.payload, validation_tally_) &&
+           merge_encoded_tally(batch.payload, shard_tally_);
+  }
+
+  [[nodiscard]] Duration get_probed_duration() const {
+    const auto& seconds = shard_tally_.get_data().seconds;
+    return std::chrono::seconds(seconds.get_first_index() + seconds.get_stored_cells().size());
   }
 
   const RunDescription& run_;
@@ -140,7 +139,9 @@ class ShardReader {
   StorageSummary& storage_;
   std::string name_;
   std::uint32_t next_sequence_ = 0;
-  Duration probed_duration_{};
+  Tally shard_tally_{run_};
+  /// Takes each payload first, so that no part of a malformed one is scored.
+  Tally validation_tally_{run_};
   bool is_foreign_ = false;
   bool is_finished_ = false;
 };
@@ -180,8 +181,11 @@ Result<ScoredRun> read_run(StoreSet& stores, const std::string& run_id,
   for (std::uint32_t shard_index = 0; shard_index < shard_count; ++shard_index) {
     ShardReader shard(run, shard_index, tally, storage);
     const ShardStart& start = starts[shard_index];
+    // The shards of a run all read it at its end. Together they verify each copy once.
+    const bool is_other_shard = !delivery.start_id.empty() && shard_index != delivery.shard_index;
     for (const BatchKey& key : start.keys) {
-      shard.add_batch(key, stores.read_batch(key));
+      shard.add_batch(key, is_other_shard ? stores.read_any_copy(key, delivery.shard_index)
+                                          : stores.read_batch(key));
     }
     shard.finish_shard(start, shard_index == delivery.shard_index ? delivery : ShardDelivery{});
   }

@@ -6,6 +6,7 @@
 
 #include "bench/store/postgresql_connection.h"
 #include "bench/store/sqlite_connection.h"
+#include "bench/store/store_schema.h"
 #include "common/text.h"
 
 namespace curlew {
@@ -76,8 +77,9 @@ Result<StoreLocation> StoreLocation::parse_location(const std::string& text) {
 
 Result<std::unique_ptr<SqlConnection>> StoreLocation::open_connection(
     StoreAccess access, const std::stop_token& stop_token) const {
-  return is_remote() ? connect_to_postgresql(url_, access, stop_token)
-                     : connect_to_sqlite(name_, access);
+  return is_remote()
+             ? connect_to_postgresql(url_, access, list_index_rebuild_statements(), stop_token)
+             : connect_to_sqlite(name_, access);
 }
 
 bool StoreLocation::is_same_as(const StoreLocation& other) const {

@@ -124,4 +124,8 @@ Result<> prepare_schema(SqlConnection& connection, SqlDialect dialect) {
   return {};
 }
 
+std::vector<SqlStatement> list_index_rebuild_statements() {
+  return {{"REINDEX TABLE curlew_batches"}, {"REINDEX TABLE curlew_run_stores"}};
+}
+
 }  // namespace curlew

@@ -21,4 +21,7 @@ enum class StoreLayout {
 /// Creates the tables of StoreLayout::kCurrent, or upgrades earlier ones, in one transaction.
 [[nodiscard]] Result<> prepare_schema(SqlConnection& connection, SqlDialect dialect);
 
+/// For PostgreSQL: rebuilds the indexes that a commit uses from their tables.
+[[nodiscard]] std::vector<SqlStatement> list_index_rebuild_statements();
+
 }  // namespace curlew

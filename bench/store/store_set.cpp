@@ -250,6 +250,12 @@ std::optional<Batch> StoreSet::read_batch(const BatchKey& key) {
   return batch;
 }
 
+std::optional<Batch> StoreSet::read_any_copy(const BatchKey& key, std::size_t store_index) {
+  list_references(key.run_id);
+  std::optional<Batch> copy = read_intact_copy(members_[store_index % members_.size()], key);
+  return copy && !key.start_id.empty() ? std::move(copy) : read_batch(key);
+}
+
 std::size_t StoreSet::count_finished_shards(const std::string& run_id) {
   std::set<std::uint32_t> shard_indexes;
   for (Member& member : members_) {

@@ -47,6 +47,10 @@ class StoreSet {
   /// std::nullopt if none has one, or if two have different ones.
   [[nodiscard]] std::optional<Batch> read_batch(const BatchKey& key);
 
+  /// Reads only the copy in the store `store_index`, modulo the store count. Calls read_batch() if
+  /// that copy is not intact, or has no start id and so may differ from the others.
+  [[nodiscard]] std::optional<Batch> read_any_copy(const BatchKey& key, std::size_t store_index);
+
   [[nodiscard]] std::size_t count_finished_shards(const std::string& run_id);
 
   /// Copies to each store the batches that only others list, and calls flush_repairs().

@@ -37,6 +37,19 @@ TEST(BatchTest, DecodedTallyHasTheSameScore) {
             format_score_json(compute_score(run, tally)));
 }
 
+TEST(BatchTest, MergingPayloadsEqualsMergingTallies) {
+  const RunDescription run = make_example_run();
+  Tally expected_tally(run);
+  Tally tally(run);
+  for (const Tally& part :
+       {make_example_tally(run, {3, 1}, 7), make_tally_with_every_observation(run),
+        make_example_tally(run, {0, 2}, 0), make_tally_with_every_observation(run)}) {
+    expected_tally.merge_from(part);
+    ASSERT_TRUE(merge_encoded_tally(encode_tally(part), tally));
+    EXPECT_EQ(encode_tally(tally), encode_tally(expected_tally));
+  }
+}
+
 TEST(BatchTest, HostsOfOtherShardsTakeNoSpace) {
   RunDescription run = make_example_run();
   run.sites.back().host_count = 100'000;

@@ -97,6 +97,24 @@ TEST_F(RunRecorderTest, EveryShardScoresTheWholeRun) {
   expect_complete_score(first_score.get());
 }
 
+TEST_F(RunRecorderTest, LongRunLosesOnlyItsDamagedAndMalformedBatches) {
+  const std::unique_ptr<RunRecorder> recorder = open_shard(0).value();
+  for (std::uint32_t second = 0; second < 200; ++second) {
+    recorder->submit_batch(make_example_tally(run, {0, 4}, second));
+  }
+  ASSERT_EQ(recorder->finish_run(kDefaultFinishTimeout).value().fleet.probe_count, 4 * 200);
+  ResultStore store = open_store().value();
+  Batch truncated_batch = *store.read_batch(store.list_batches()->at(130)).value();
+  truncated_batch.payload.pop_back();
+  truncated_batch.checksum = compute_checksum(truncated_batch);
+  execute_sql("UPDATE curlew_batches SET checksum = 0 WHERE sequence IN (65, 130)");
+  ASSERT_TRUE(store.commit_batches({&truncated_batch, 1}, {}));
+  const Score score = read_score();
+  EXPECT_THAT(score.storage.lost_batches,
+              ElementsAre(HasSubstr("batch 65 is damaged"), HasSubstr("batch 130 is damaged")));
+  EXPECT_EQ(score.fleet.probe_count, 4 * 198);
+}
+
 TEST_F(RunRecorderTest, MissingBatchFails) {
   record_run();
   execute_sql("DELETE FROM curlew_batches WHERE sequence = 2");

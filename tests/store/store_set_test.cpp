@@ -83,7 +83,10 @@ class StoreSetModelTest : public testing::TestWithParam<int> {
     stores->repair_stores();
     std::size_t found_count = 0;
     for (const Batch& expected_batch : acknowledged_batches) {
+      const std::optional<Batch> any_copy =
+          stores->read_any_copy(expected_batch.key, found_count / 5);
       const std::optional<Batch> batch = stores->read_batch(expected_batch.key);
+      EXPECT_EQ(any_copy, batch);
       EXPECT_TRUE(!batch || batch == expected_batch);
       found_count += batch ? 1 : 0;
     }
