@@ -1,10 +1,8 @@
 #include "bench/emulation/fault_injection.h"
 
-#include <fcntl.h>
-#include <unistd.h>
-
-#include <array>
+#include <atomic>
 #include <cstdlib>
+#include <cstring>
 #include <thread>
 
 namespace curlew {
@@ -16,14 +14,18 @@ constexpr auto kStallPollInterval = std::chrono::milliseconds{200};
 }  // namespace
 
 InjectedFaults FaultFile::read_faults() {
-  if (!file_.is_open()) {
-    file_ = open_file(path_, O_RDONLY).value_or(FileDescriptor());
+  if (!mapping_.address) {
+    mapping_ = map_read_only(path_);
   }
-  std::array<char, 32> text{};
-  if (::pread(file_.get(), text.data(), text.size() - 1, 0) <= 0) {
-    return {};
+  // The rest of a mapped page reads as zeros. A copy that a write has torn is repeated.
+  while (mapping_.address &&
+         std::memcmp(text_.data(), mapping_.address.get(), text_.size() - 1) != 0) {
+    std::memcpy(text_.data(), mapping_.address.get(), text_.size() - 1);
+    std::atomic_signal_fence(std::memory_order_seq_cst);
+    faults_ = {static_cast<InjectedDiskFault>(text_[0]),
+               Duration{std::strtoll(&text_[1], nullptr, 10)}};
   }
-  return {static_cast<InjectedDiskFault>(text[0]), Duration{std::strtoll(&text[1], nullptr, 10)}};
+  return faults_;
 }
 
 Result<std::optional<Bytes>> FaultInjectingFileSystem::read_file(const std::string& name,

@@ -1,13 +1,14 @@
 #pragma once
 
+#include <array>
 #include <filesystem>
 #include <memory>
 #include <utility>
 #include <vector>
 
+#include "client/read_only_mapping.h"
 #include "common/file_system.h"
 #include "common/units.h"
-#include "platform/file_descriptor.h"
 
 namespace curlew {
 
@@ -27,7 +28,8 @@ struct InjectedFaults {
 
 /// A file through which tests and the live bench inject faults into a running daemon. It holds one
 /// InjectedDiskFault character, optionally followed by a space and the suspended nanoseconds. Its
-/// writer overwrites it in place. Not thread-safe.
+/// writer overwrites it in place: the file is mapped, so a truncation can raise SIGBUS. Not
+/// thread-safe.
 class FaultFile {
  public:
   explicit FaultFile(std::filesystem::path path) : path_(std::move(path)) {}
@@ -37,7 +39,10 @@ class FaultFile {
 
  private:
   std::filesystem::path path_;
-  FileDescriptor file_;
+  ReadOnlyMapping mapping_;
+  /// The contents from which `faults_` was parsed.
+  std::array<char, 32> text_{};
+  InjectedFaults faults_;
 };
 
 /// Applies the disk fault of a FaultFile. Holds each change in memory until it is synced,

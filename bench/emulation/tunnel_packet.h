@@ -20,7 +20,9 @@ struct TunnelHeader {
   std::int64_t request_time = 0;
   /// When the packet left the sender or, after the network emulator, reached the receiver.
   std::int64_t wire_time = 0;
-  /// For an adaptive liar: the ends of the host's interval minus true time, in nanoseconds.
+  /// To a server, for an adaptive liar: the ends of the host's interval minus true time, in
+  /// nanoseconds. From a daemon: the ticks from the arrival of its previous reply until it read
+  /// that reply, and until `wire_time`; both are 0 without one.
   std::array<std::int64_t, 2> context{};
   /// The request's emulated port. One real socket carries all flows.
   std::uint16_t source_port = 0;

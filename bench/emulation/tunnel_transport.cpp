@@ -31,12 +31,16 @@ class TunnelTransport final : public ClientTransport {
   void set_flow_id(FlowId flow_id) override { source_port_ = ports_.open_port(flow_id); }
 
   bool send_request(ByteView bytes) override {
-    const auto counter = static_cast<std::int64_t>(take_departure_counter());
-    encode_tunnel_packet({.host_index = host_index_,
-                          .request_time = counter,
-                          .wire_time = counter,
-                          .source_port = source_port_},
-                         bytes, datagram_);
+    const auto counter = static_cast<std::int64_t>(find_departure_counter());
+    TunnelHeader header{.host_index = host_index_,
+                        .request_time = counter,
+                        .wire_time = counter,
+                        .source_port = source_port_};
+    if (const std::optional<ReplyCounters> reply = std::exchange(last_reply_, std::nullopt)) {
+      header.context = {static_cast<std::int64_t>(reply->read - reply->arrival),
+                        static_cast<std::int64_t>(counter - reply->arrival)};
+    }
+    encode_tunnel_packet(header, bytes, datagram_);
     send_batch_.add_datagram(datagram_, emulator_address_);
     return send_batch_.send_datagrams(socket_) == 0;
   }
@@ -68,12 +72,11 @@ class TunnelTransport final : public ClientTransport {
 
   /// The bench delivers a reply milliseconds after its modelled arrival. A reaction leaves at that
   /// arrival, or it would never find the host awake.
-  std::uint64_t take_departure_counter() {
+  [[nodiscard]] std::uint64_t find_departure_counter() const {
     const std::uint64_t now = clocks_.read_counter();
-    const std::optional<ReplyCounters> reply = std::exchange(last_reply_, std::nullopt);
-    const bool is_reaction = reply && now - reply->read < kMaxReactionTicks &&
-                             reply->read - reply->arrival < kMaxBenchLagTicks;
-    return is_reaction ? reply->arrival : now;
+    const bool is_reaction = last_reply_ && now - last_reply_->read < kMaxReactionTicks &&
+                             last_reply_->read - last_reply_->arrival < kMaxBenchLagTicks;
+    return is_reaction ? last_reply_->arrival : now;
   }
 
   UdpSocket socket_;

@@ -3,21 +3,30 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
+#include <cmath>
 #include <iomanip>
 #include <sstream>
 
 #include "bench/emulation/ptp_tunnel.h"
+#include "bench/simulate/worker_pool.h"
 #include "common/duration_text.h"
 #include "host/route_floors_toml.h"
 
 namespace curlew {
 namespace {
 
-/// Without it, a network emulator thread on a busy machine gets no more CPU time than each of the
-/// thousands of daemons that it wakes. In the tunnel, a daemon's scheduling delay changes no
-/// timestamp.
-constexpr int kTunnelNiceIncrement = 10;
+/// The daemons of one core together get about the scheduler weight of one thread of the bench. An
+/// overloaded machine then delays the daemons, which handle more packets for each wake-up and so
+/// catch up. A starved network emulator would not; see journal/where-the-time-goes.md.
+int compute_nice_increment(std::size_t daemon_count) {
+  constexpr double kWeightRatioPerNiceLevel = 1.25;
+  static const auto core_count = static_cast<double>(count_available_cores());
+  const double increment =
+      std::log(static_cast<double>(daemon_count) / core_count) / std::log(kWeightRatioPerNiceLevel);
+  return static_cast<int>(std::clamp(increment, 10.0, 19.0));
+}
 
 std::string format_configuration(const sim::Scenario& scenario,
                                  const HostEnvironment& environment) {
@@ -88,11 +97,11 @@ Result<FileDescriptor> load_daemon(ChildProcess& process, const sim::Scenario& s
   const FileDescriptor read_end(descriptors[0]);
   FileDescriptor write_end(descriptors[1]);
   CURLEW_ASSIGN_OR_RETURN(const auto arguments, make_arguments(emulation));
-  CURLEW_RETURN_IF_ERROR(
-      process.start_process({.arguments = arguments,
-                             .log_path = environment.directory / "log",
-                             .nice_increment = emulation ? kTunnelNiceIncrement : 0,
-                             .input_descriptor = read_end.get()}));
+  CURLEW_RETURN_IF_ERROR(process.start_process(
+      {.arguments = arguments,
+       .log_path = environment.directory / "log",
+       .nice_increment = emulation ? compute_nice_increment(emulation->daemon_count) : 0,
+       .input_descriptor = read_end.get()}));
   const std::string text = format_configuration(scenario, environment);
   CURLEW_RETURN_IF_ERROR(write_all(write_end, view_as_bytes(text), "the pipe to curlewd"));
   return write_end;

@@ -14,6 +14,8 @@ struct DaemonEmulation {
   std::size_t host_index = 0;
   std::string machine_id;
   std::filesystem::path fault_file;
+  /// How many such daemons this machine runs.
+  std::size_t daemon_count = 1;
 };
 
 /// Executes the daemon as `process`, and returns the pipe that carries its configuration. The

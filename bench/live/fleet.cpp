@@ -154,6 +154,7 @@ Result<> Fleet::check_aborted() {
 void Fleet::record_lags() {
   context_.update_tally([&](Tally& tally) {
     context_.packet_lag.record_outcome(tally);
+    context_.read_lag.record_outcome(tally);
     context_.probe_lag.record_outcome(tally);
     context_.fault_lag.record_outcome(tally);
   });

@@ -15,6 +15,8 @@ struct HostRequest {
   sim::ScenarioTime send_time{};
   sim::SourcePort source_port = 0;
   ByteView payload;
+  /// How long after its modelled arrival the host read its previous reply, if that is known.
+  std::optional<Duration> read_lag;
 };
 
 struct HostReply {

@@ -9,6 +9,12 @@ const BootCounter& HostMachine::get_counter(sim::ScenarioTime time) const {
                                              &BootCounter::get_start_time));
 }
 
+bool HostMachine::has_fault_between(sim::ScenarioTime start_time,
+                                    sim::ScenarioTime end_time) const {
+  const auto fault = std::ranges::lower_bound(faults_, start_time, {}, &sim::HostFault::time);
+  return fault != faults_.end() && fault->time <= end_time;
+}
+
 void HostMachine::start_applications(const std::filesystem::path& runtime_directory,
                                      sim::ScenarioTime time, const RunClock& run_clock) {
   auto clock = std::make_shared<CheckedClock>(runtime_directory, get_counter(time), run_clock);

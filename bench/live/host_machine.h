@@ -8,6 +8,7 @@
 
 #include "bench/live/checked_clock.h"
 #include "bench/live/event_recorder.h"
+#include "bench/sim/fault_schedule.h"
 
 namespace curlew {
 
@@ -15,12 +16,17 @@ namespace curlew {
 class HostMachine {
  public:
   HostMachine(const sim::Scenario& scenario, std::size_t host_index, sim::ScenarioTime start_time)
-      : counters_(BootCounter::build_counters(scenario, host_index, start_time)) {
+      : counters_(BootCounter::build_counters(scenario, host_index, start_time)),
+        faults_(sim::build_fault_schedule(scenario, host_index)) {
     enable_table_counter();
   }
 
   /// Returns the counter of the boot that includes `time`.
   [[nodiscard]] const BootCounter& get_counter(sim::ScenarioTime time) const;
+
+  /// Returns whether a fault of this host starts or ends from `start_time` to `end_time`.
+  [[nodiscard]] bool has_fault_between(sim::ScenarioTime start_time,
+                                       sim::ScenarioTime end_time) const;
 
   /// Adds `recorder` to the applications. Call it before they first start, from any one thread.
   void set_recorder(std::shared_ptr<EventRecorder> recorder) { recorder_ = std::move(recorder); }
@@ -38,6 +44,7 @@ class HostMachine {
 
  private:
   std::vector<BootCounter> counters_;
+  std::vector<sim::HostFault> faults_;
   std::shared_ptr<EventRecorder> recorder_;
   mutable std::mutex mutex_;
   std::shared_ptr<const CheckedClock> clock_;

@@ -190,7 +190,8 @@ class LiveHost final : public ScoredHost {
 
   Result<> prepare_daemon() override {
     const CounterIdentity identity = identify_live_counter(host_index, condition.boot_index);
-    const DaemonEmulation emulation{host_index, identity.machine_id, get_fault_path()};
+    const DaemonEmulation emulation{host_index, identity.machine_id, get_fault_path(),
+                                    context.plan.hosts.get_host_count()};
     CURLEW_ASSIGN_OR_RETURN(configuration_pipe_,
                             load_daemon(daemon, context.plan.scenario, environment_, emulation));
     return {};

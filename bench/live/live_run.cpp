@@ -156,7 +156,8 @@ Result<std::unique_ptr<RunRecorder>> run_fleet(const RunPlan& plan, const ShardL
         Fleet* const relay_fleet,
         fleet->add_relay_fleet({relays->scenario,
                                 describe_live_run(relays->scenario, relays->layout),
-                                relays->layout.get_hosts(0), plan.daemon_start_time, plan.clock}));
+                                relays->layout.get_hosts(0), plan.daemon_start_time, plan.clock,
+                                plan.shard_host_count}));
     CURLEW_RETURN_IF_ERROR(start_daemons(*relay_fleet, relays->layout, relays->hand_over));
   }
   const EventRecorders recorders = add_event_recorders(machines, fleet->get_memory_directory());

@@ -162,6 +162,9 @@ class NetworkEmulator {
   void schedule_request(const HostRequest& request) {
     Path& path = paths_.at(request.host_index);
     traffic_.request_count += is_scored(request.send_time) ? 1 : 0;
+    if (request.read_lag) {
+      context_.read_lag.record_lag(*request.read_lag);
+    }
     Packet packet{.host_index = request.host_index,
                   .departure_time = path.network.draw_departure_time(request.send_time),
                   .source_port = request.source_port,

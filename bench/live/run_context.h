@@ -22,6 +22,8 @@ struct RunPlan {
   /// When the daemons first start.
   sim::ScenarioTime daemon_start_time{};
   RunClock clock;
+  /// The relays' plan has the count of the hosts that they serve.
+  std::size_t shard_host_count = hosts.get_host_count();
 };
 
 /// The state that all threads of a run share. Thread-safe.
@@ -45,6 +47,8 @@ class RunContext {
 
   const RunPlan plan;
   LagMonitor packet_lag{"packet"};
+  /// From a reply's modelled arrival until its daemon reads it.
+  LagMonitor read_lag{"read"};
   LagMonitor probe_lag{"probe"};
   LagMonitor fault_lag{"fault"};
 

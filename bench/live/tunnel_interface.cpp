@@ -45,9 +45,11 @@ class TunnelInterface final : public HostInterface {
     const sim::ScenarioTime now = plan_.clock.read_time();
     const std::optional<sim::ScenarioTime> send_time =
         get_machine(host_index).get_counter(now).find_time(packet->header.wire_time, now);
-    return send_time ? std::optional(HostRequest{host_index, *send_time, packet->header.source_port,
-                                                 packet->payload})
-                     : std::nullopt;
+    if (!send_time) {
+      return std::nullopt;
+    }
+    return HostRequest{host_index, *send_time, packet->header.source_port, packet->payload,
+                       find_read_lag(packet->header, *send_time)};
   }
 
   bool send_reply(const HostReply& reply) override {
@@ -65,6 +67,17 @@ class TunnelInterface final : public HostInterface {
   }
 
  private:
+  /// A fault of the scenario, such as a pause, can delay a read too, which is no lag of the bench.
+  [[nodiscard]] std::optional<Duration> find_read_lag(const TunnelHeader& header,
+                                                      sim::ScenarioTime send_time) const {
+    const auto [lag_ns, age_ns] = header.context;
+    if (lag_ns <= 0 || age_ns < 0 ||
+        get_machine(header.host_index).has_fault_between(send_time - Duration{age_ns}, send_time)) {
+      return std::nullopt;
+    }
+    return Duration{lag_ns};
+  }
+
   ExchangeCounters find_counters(const HostReply& reply, const BootCounter& counter) {
     const HostInstant send{reply.departure_time, counter.get_ticks(reply.departure_time)};
     const HostInstant receive{reply.arrival_time, counter.get_ticks(reply.arrival_time)};

@@ -67,7 +67,9 @@ TEST(TunnelTransportTest, ReactionToAReplyLeavesAtItsModelledArrival) {
     now += lag_ms * kMillisecond;
     EXPECT_FALSE(wait_for_reply(*transport).bytes.empty());
     now += reaction_ms * kMillisecond;
-    EXPECT_EQ(send_request().wire_time - header.wire_time, expected_ms * kMillisecond);
+    const TunnelHeader next_header = send_request();
+    EXPECT_EQ(next_header.wire_time - header.wire_time, expected_ms * kMillisecond);
+    EXPECT_EQ(next_header.context, (std::array{lag_ms * kMillisecond, expected_ms * kMillisecond}));
   }
 }
 

@@ -32,6 +32,12 @@ def start_local_servers(server_count: int) -> Iterator[list[str]]:
         yield [f"127.0.0.1:{server.port}" for server in servers]
 
 
+def clear_fault(fault_path: Path) -> None:
+    """The bench's daemon maps the file, so it must not be truncated."""
+    with fault_path.open("r+") as fault_file:
+        fault_file.write("0")
+
+
 class Host:
     """The configuration and directories of one daemon, which persist across its restarts."""
 

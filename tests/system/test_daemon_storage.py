@@ -9,7 +9,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from curlew_daemon import Host, start_local_servers
+from curlew_daemon import Host, clear_fault, start_local_servers
 from programs import start_program, wait_until
 
 
@@ -82,7 +82,7 @@ def test_load_that_exceeds_its_timeout_loses_neither_time_nor_the_calibration(
         assert "exceeded the timeout" in host.get_alarms()["calibration_rejected"]
         time_ns = host.read_checked_time()
 
-        (tmp_path / "fault").write_text("0")
+        clear_fault(tmp_path / "fault")
         assert wait_until(lambda: get_saved_sequence(host), "a save") > has_calibration
         assert host.query_json("status")["loaded_calibration"] == saved
         assert "calibration_rejected" not in host.get_alarms()

@@ -14,7 +14,7 @@ from pathlib import Path
 
 import curlew
 import pytest
-from curlew_daemon import Host, start_local_servers
+from curlew_daemon import Host, clear_fault, start_local_servers
 from namespaces import requires_mount_namespace, wrap_in_mounts
 from open_bug import expect_open_bug
 from programs import build_command, pause_processes, run_program, start_program, wait_until
@@ -87,7 +87,7 @@ def test_unread_calibration_withholds_the_answers_of_a_new_page(tmp_path: Path) 
         with host.start_daemon():
             host.wait_for_status(limit="behind_served_time", state="never_synchronized")
             assert "calibration has been read" in host.get_alarms()["behind_served_time"]
-            (tmp_path / "fault").write_text("0")
+            clear_fault(tmp_path / "fault")
             host.wait_for_status(loaded_calibration=saved, state="serving")
 
 

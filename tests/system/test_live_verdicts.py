@@ -20,11 +20,21 @@ from live_bench import (
 from programs import wait_until
 from recorded_runs import read_sqlite_batches, record_run
 
+# At any moment, some replies are on their way to each daemon.
+SLOW_ROUTES = (0, 'kind = "route_change", reverse = "400ms"')
+
 
 def wait_for_scored_period(bench: subprocess.Popen[str], directory: Path) -> None:
     """The first batch after the header follows the warmup by 5 s."""
     wait_for_children(bench, "curlew-bench-daemon", HOST_COUNT)
-    wait_until(lambda: len(read_sqlite_batches(directory / "curlew-results.db")) > 1, "a batch")
+
+    def has_scored_batch() -> bool:
+        # The daemons can start before the store has its tables.
+        with contextlib.suppress(sqlite3.OperationalError):
+            return len(read_sqlite_batches(directory / "curlew-results.db")) > 1
+        return False
+
+    wait_until(has_scored_batch, "a batch")
 
 
 # The pause ends after the overdue steps are abandoned, or leaves fewer than 100 of them late.
@@ -39,6 +49,26 @@ def test_paused_bench_is_invalid(tmp_path: Path, pause_seconds: int) -> None:
     assert score["verdict"] == "invalid"
     assert any("could not keep up" in reason for reason in score["invalid_reasons"])
     assert any("packets" not in reason for reason in score["invalid_reasons"])
+
+
+def test_replies_that_the_daemons_read_late_make_the_run_invalid(tmp_path: Path) -> None:
+    with start_live_bench(write_scenario(tmp_path, 20, SLOW_ROUTES)) as bench:
+        wait_for_scored_period(bench, tmp_path)
+        daemons = wait_for_children(bench, "curlew-bench-daemon", HOST_COUNT)
+        for process_id in daemons:
+            os.kill(process_id, signal.SIGSTOP)
+        time.sleep(7)
+        for process_id in daemons:
+            os.kill(process_id, signal.SIGCONT)
+        score = read_score(bench, expected_exit_code=1)
+    assert any("reads were more than 1 s late" in reason for reason in score["invalid_reasons"])
+
+
+def test_pause_of_the_scenario_is_no_lag_of_the_bench(tmp_path: Path) -> None:
+    pause = (3, 'kind = "pause", duration = "7s"')
+    with start_live_bench(write_scenario(tmp_path, 13, SLOW_ROUTES, pause)) as bench:
+        score = read_score(bench, expected_exit_code=0)
+    assert 0 < score["metrics"]["max_read_lag_ns"] < 5e9
 
 
 @pytest.mark.parametrize(

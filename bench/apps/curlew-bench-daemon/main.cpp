@@ -1,3 +1,6 @@
+#include <sched.h>
+#include <sys/prctl.h>
+
 #include "bench/emulation/counter_table.h"
 #include "bench/emulation/fault_injection.h"
 #include "bench/emulation/ptp_tunnel.h"
@@ -73,8 +76,20 @@ Result<DaemonConfig> load_emulated_config(const EmulationOptions& options) {
   return config;
 }
 
+/// Lets the daemons of a core share timer interrupts, and keeps each from preempting the network
+/// emulator that wakes it. In the tunnel, neither delay changes a timestamp.
+void request_batch_scheduling() {
+  constexpr unsigned long kTimerSlackNs = 2'000'000;
+  const sched_param parameters{};
+  ::sched_setscheduler(0, SCHED_BATCH, &parameters);
+  ::prctl(PR_SET_TIMERSLACK, kTimerSlackNs);
+}
+
 Result<int> run_emulated_daemon(const EmulationOptions& options) {
   enable_table_counter();
+  if (options.tunnel_host_index) {
+    request_batch_scheduling();
+  }
   EmulatedPlatform platform(options);
   CURLEW_RETURN_IF_ERROR(
       run_daemon([&options] { return load_emulated_config(options); }, platform));
