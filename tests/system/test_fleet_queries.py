@@ -1,9 +1,11 @@
 """`curlewctl fleet` with credentials, unusual labels, hosts that are down, and bad input."""
 
+import base64
 import contextlib
 import http.server
 import json
 import socket
+import ssl
 import subprocess
 import threading
 import time
@@ -12,6 +14,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
+from cryptography.hazmat.primitives import serialization
 from curlew_daemon import Host, start_local_servers
 from fleet_runs import read_fleet_report
 from nts_servers import CertificateAuthority
@@ -41,7 +44,9 @@ def run_fleet(*arguments: object) -> subprocess.CompletedProcess[str]:
 
 
 @contextlib.contextmanager
-def start_web_server(status: int, body: str) -> Iterator[tuple[str, list[str | None]]]:
+def start_web_server(
+    status: int, body: str, certificate: Path | None = None
+) -> Iterator[tuple[str, list[str | None]]]:
     """Yields the address, and the Authorization header of each request. "{0}" in `body` is that."""
     authorizations: list[str | None] = []
 
@@ -61,11 +66,23 @@ def start_web_server(status: int, body: str) -> Iterator[tuple[str, list[str | N
             pass
 
     with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        if certificate:
+            context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+            context.load_cert_chain(certificate)
+            server.socket = context.wrap_socket(server.socket, server_side=True)
         threading.Thread(target=server.serve_forever, args=[0.01]).start()
         try:
             yield f"127.0.0.1:{server.server_port}", authorizations
         finally:
             server.shutdown()
+
+
+@pytest.fixture
+def certificate(tmp_path: Path) -> Path:
+    """Has its key, and was issued by "authority.pem" in `tmp_path`."""
+    path = tmp_path / "certificate.pem"
+    CertificateAuthority(tmp_path / "authority.pem").issue_certificate(path)
+    return path
 
 
 def test_hosts_without_time_daemon_or_exporter_keep_their_site(tmp_path: Path) -> None:
@@ -100,6 +117,7 @@ def test_hosts_without_time_daemon_or_exporter_keep_their_site(tmp_path: Path) -
         stop_process(daemon)
         assert wait_for_cause("daemon_down", "--prometheus", url)["since"]
         wait_for_cause("daemon_down", target)
+        assert "daemon_down" in run_fleet(f"http://{target}/").stdout
         stop_process(exporter)
         assert wait_for_cause("hosts_down", "--prometheus", url)["since"]
         assert wait_for_cause("hosts_down", f"{SITE}={target}")["since"] is None
@@ -151,13 +169,77 @@ def test_prometheus_with_tls_a_client_certificate_and_a_password(tmp_path: Path)
     ids=["refusal", "error", "redirect", "page", "warning", "partial", "nesting"],
 )
 def test_failed_query_gives_no_report_and_no_token(
-    tmp_path: Path, status: int, body: str, message: str
+    tmp_path: Path, certificate: Path, status: int, body: str, message: str
 ) -> None:
     (tmp_path / "token").write_text(PASSWORD + "\r\n")
-    with start_web_server(status, body) as (address, authorizations):
-        result = run_fleet(f"--prometheus=http://{address}", f"--token-file={tmp_path}/token")
+    options = [f"--ca-file={tmp_path}/authority.pem", f"--token-file={tmp_path}/token"]
+    with start_web_server(status, body, certificate) as (address, authorizations):
+        result = run_fleet(f"--prometheus=https://{address}", *options)
     assert (result.returncode, result.stdout, authorizations) == (1, "", [f"Bearer {PASSWORD}"])
     assert message in result.stderr
+
+
+@pytest.mark.parametrize("target", ["{}", "http://{}", "--prometheus=http://{}"])
+@pytest.mark.parametrize("option", ["--password-file", "--token-file"])
+def test_sends_no_secret_without_tls(tmp_path: Path, target: str, option: str) -> None:
+    (tmp_path / "secret").write_text(f"ops:{PASSWORD}\n")
+    with start_web_server(200, HEALTHY_METRICS) as (address, authorizations):
+        result = run_fleet(target.format(address), option, tmp_path / "secret")
+    assert (result.returncode, authorizations) == (2, [])
+    assert "needs an https URL" in result.stderr
+
+
+@pytest.mark.parametrize("layout", ["{}", "\ufeff{}\r\n", "{} \t\n", "\n {}\n\n"])
+def test_ignores_whitespace_around_a_password(
+    tmp_path: Path, certificate: Path, layout: str
+) -> None:
+    secret = f"ops:{PASSWORD} 2"
+    (tmp_path / "password").write_bytes(layout.format(secret).encode())
+    options = [f"--ca-file={tmp_path}/authority.pem", f"--password-file={tmp_path}/password"]
+    with start_web_server(200, HEALTHY_METRICS, certificate) as (address, authorizations):
+        assert "No incident" in run_fleet(f"https://{address}", *options).stdout
+    assert authorizations == [f"Basic {base64.b64encode(secret.encode()).decode()}"]
+
+
+@pytest.mark.parametrize(
+    ("options", "message"),
+    [
+        ("--ca-file={0}/text", "certificate authorities"),
+        ("--ca-file={0}", "certificate authorities"),
+        ("--cert-file={0}/text", "a client certificate"),
+        ("--cert-file={0}/authority.pem", "key"),
+        ("--cert-file={0}/authority.pem --key-file={0}/certificate.pem", "key"),
+        ("--cert-file={0}/certificate.pem --key-file={0}/encrypted.pem", "without a passphrase"),
+    ],
+)
+def test_invalid_tls_file_is_an_input_error_and_no_incident(
+    tmp_path: Path, certificate: Path, options: str, message: str
+) -> None:
+    (tmp_path / "text").write_text("text\n")
+    (tmp_path / "encrypted.pem").write_bytes(
+        serialization.load_pem_private_key(certificate.read_bytes(), None).private_bytes(
+            serialization.Encoding.PEM,
+            serialization.PrivateFormat.PKCS8,
+            serialization.BestAvailableEncryption(PASSWORD.encode()),
+        )
+    )
+    arguments = options.format(tmp_path).split()
+    with start_web_server(200, HEALTHY_METRICS, certificate) as (address, _):
+        result = run_fleet(f"https://{address}", *arguments)
+    assert (result.returncode, result.stdout) == (2, "")
+    assert result.stderr.startswith(f"curlewctl: {arguments[-1].partition('=')[2]}: expected")
+    assert message in result.stderr
+
+
+def test_reads_targets_from_a_file_with_a_byte_order_mark_and_carriage_returns() -> None:
+    with (
+        start_web_server(200, "curlew_daemon_up 0\n") as (first, _),
+        start_web_server(200, "curlew_daemon_up 0\n") as (second, _),
+    ):
+        report = read_fleet_report(*f"\ufeffa={first}\r\n\r\na={second}\r".split("\n"))
+    assert [(entry["cause"], entry["sites"], entry["hosts"]) for entry in report["incidents"]] == [
+        ("daemon_down", ["a"], sorted([first, second]))
+    ]
 
 
 def test_quotes_the_error_of_a_query_without_credentials() -> None:
@@ -275,6 +357,8 @@ def test_hosts_without_fresh_metrics_are_unreachable(tmp_path: Path) -> None:
         f"ops:{PASSWORD}@{{0}}",
         f"http://{{0}}/metrics?token={PASSWORD}",
         "--prometheus=ftp://{0}",
+        "--prometheus={0}",
+        "london=",
         "--prometheus=http://{0} --label=a-b=c",
         "--prometheus=http://{0} --label=job",
         "--prometheus=http://{0} --token-file=/nonexistent",

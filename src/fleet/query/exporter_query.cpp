@@ -1,8 +1,10 @@
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <set>
 
 #include "common/system_clock.h"
+#include "common/text.h"
 #include "fleet/fleet_sample.h"
 #include "fleet/query/fleet_query.h"
 #include "platform/metrics/exporter_port.h"
@@ -14,16 +16,25 @@ namespace {
 constexpr std::size_t kMaxExporterResponseSize = std::size_t{1} << 20;
 constexpr std::size_t kScrapeBatchSize = 128;
 
-/// Without its site.
-std::string make_exporter_url(const std::string& target) {
-  const std::size_t scheme_size = target.find("://");
-  if (scheme_size != std::string::npos) {
-    return target.find('/', scheme_size + 3) == std::string::npos ? target + "/metrics" : target;
+/// Parses "[SITE=]ADDRESS". A shell that expands a file of targets keeps its carriage returns and
+/// its byte order mark.
+ObservedHost parse_exporter_target(std::string_view target) {
+  target = trim_whitespace(strip_byte_order_mark(target));
+  const std::size_t site_size = target.find('=');
+  if (site_size >= std::min(target.find_first_of(":/"), target.size())) {
+    return {std::string(target)};
   }
-  const std::size_t colon_index = target.rfind(':');
-  const bool has_port = colon_index != std::string::npos && !target.ends_with(']');
-  return has_port ? fmt::format("http://{}/metrics", target)
-                  : fmt::format("http://{}:{}/metrics", target, kDefaultExporterPort);
+  return {std::string(target.substr(site_size + 1)), std::string(target.substr(0, site_size))};
+}
+
+std::string make_exporter_url(const std::string& address) {
+  if (const std::size_t scheme_size = address.find("://"); scheme_size != std::string::npos) {
+    const std::size_t path_index = std::min(address.find('/', scheme_size + 3), address.size());
+    return path_index + 1 >= address.size() ? address.substr(0, path_index) + "/metrics" : address;
+  }
+  const bool has_port = address.find(':') != std::string::npos && !address.ends_with(']');
+  return has_port ? fmt::format("http://{}/metrics", address)
+                  : fmt::format("http://{}:{}/metrics", address, kDefaultExporterPort);
 }
 
 Result<std::vector<FleetSample>> read_exporter_response(const Result<HttpResponse>& response,
@@ -52,14 +63,13 @@ Result<FleetObservation> query_exporters(std::span<const std::string> targets,
   std::vector<HttpRequest> requests;
   std::set<std::string> urls;
   for (const std::string& target : targets) {
-    const std::size_t site_size = target.find('=');
-    const bool has_site = site_size != std::string::npos && site_size < target.find_first_of(":/");
-    const ObservedHost host{target.substr(has_site ? site_size + 1 : 0),
-                            target.substr(0, has_site ? site_size : 0)};
+    const ObservedHost host = parse_exporter_target(target);
+    if (host.name.empty() && host.site.empty()) {
+      continue;
+    }
     const std::string url = make_exporter_url(host.name);
-    CURLEW_RETURN_IF_ERROR(check_http_url(url));
-    if (url.find_first_of("?#") != std::string::npos) {
-      return make_input_error("the URL of an exporter must have no query and no fragment");
+    if (const Result<> status = check_http_url(url, credentials); !status) {
+      return make_input_error("exporter {}: {}", hosts.size() + 1, status.error().message);
     }
     if (!urls.insert(url).second) {
       return make_input_error("the exporter {} is given twice", url);
@@ -67,6 +77,9 @@ Result<FleetObservation> query_exporters(std::span<const std::string> targets,
     hosts.push_back(host);
     requests.push_back(
         {.url = url, .accepts_compression = true, .max_body_size = kMaxExporterResponseSize});
+  }
+  if (hosts.empty()) {
+    return make_input_error("every exporter's address is empty");
   }
   CURLEW_ASSIGN_OR_RETURN(const auto client,
                           HttpClient::create(credentials, kScrapeBatchSize, kScrapeBatchSize));
@@ -84,7 +97,7 @@ Result<FleetObservation> query_exporters(std::span<const std::string> targets,
     std::ranges::move(client->run_requests({batch.begin(), batch.end()}),
                       std::back_inserter(responses));
   }
-  const UnixTime time = batch_times.empty() ? read_system_clock() : batch_times.back();
+  const UnixTime time = batch_times.back();
   std::vector<FleetSample> samples;
   for (std::size_t index = 0; index < hosts.size(); ++index) {
     const ObservedHost& host = hosts[index];

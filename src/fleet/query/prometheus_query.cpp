@@ -197,18 +197,16 @@ Result<> check_distinct_instances(const std::vector<FleetSample>& samples) {
 
 Result<FleetObservation> query_prometheus(const PrometheusQuery& query,
                                           const HttpCredentials& credentials, Duration timeout) {
-  CURLEW_RETURN_IF_ERROR(check_http_url(query.url));
-  if (query.url.find_first_of("?#") != std::string::npos) {
-    return make_input_error("--prometheus: the URL must have no query and no fragment");
+  if (const Result<> status = check_http_url(query.url, credentials); !status) {
+    return make_input_error("--prometheus: {}", status.error().message);
   }
   CURLEW_ASSIGN_OR_RETURN(const std::string matchers, make_label_matchers(query.labels));
   CURLEW_ASSIGN_OR_RETURN(
       const auto http_client,
       HttpClient::create(credentials, kFleetExpressions.size(), kFleetExpressions.size()));
   // A proxy's error message may repeat the Authorization header.
-  const bool has_secret = !credentials.password_path.empty() || !credentials.token_path.empty();
   const PrometheusClient client(*http_client, query.url, timeout,
-                                has_secret ? ErrorDetail::kType : ErrorDetail::kText);
+                                credentials.has_secret() ? ErrorDetail::kType : ErrorDetail::kText);
 
   std::vector<FleetSample> samples;
   std::optional<UnixTime> time = query.time;

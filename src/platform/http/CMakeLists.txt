@@ -1,2 +1,3 @@
 find_package(CURL REQUIRED GLOBAL)
-curlew_add_library(curlew_http curlew_platform CURL::libcurl)
+find_package(OpenSSL 3 REQUIRED GLOBAL COMPONENTS SSL)
+curlew_add_library(curlew_http curlew_platform CURL::libcurl OpenSSL::SSL)

@@ -9,6 +9,7 @@
 #include <list>
 #include <thread>
 
+#include "common/text.h"
 #include "platform/http/http_transfer.h"
 #include "platform/worker.h"
 
@@ -288,24 +289,31 @@ class CurlClient final : public HttpClient {
 
 }  // namespace
 
-Result<> check_http_url(const std::string& url) {
+Result<> check_http_url(const std::string& url, const HttpCredentials& credentials) {
   const std::unique_ptr<CURLU, void (*)(CURLU*)> parsed(::curl_url(), ::curl_url_cleanup);
-  const auto get_part = [&parsed](CURLUPart part) -> std::optional<std::string> {
+  const auto has_part = [&parsed](CURLUPart part) {
     char* text = nullptr;
-    ::curl_url_get(parsed.get(), part, &text, 0);
-    const std::unique_ptr<char, void (*)(void*)> owner(text, ::curl_free);
-    return text != nullptr ? std::optional<std::string>(text) : std::nullopt;
+    const CURLUcode code = ::curl_url_get(parsed.get(), part, &text, 0);
+    ::curl_free(text);
+    return code == CURLUE_OK;
   };
+  const bool is_https = to_lower_case(url).starts_with("https://");
+  if (!is_https && !to_lower_case(url).starts_with("http://")) {
+    return make_input_error("a URL must start with http:// or https://");
+  }
   // An invalid URL is not quoted, because any part of it may be a password.
   if (const CURLUcode code = ::curl_url_set(parsed.get(), CURLUPART_URL, url.c_str(), 0);
       code != CURLUE_OK) {
     return make_input_error("invalid URL: {}", ::curl_url_strerror(code));
   }
-  if (get_part(CURLUPART_USER) || get_part(CURLUPART_PASSWORD)) {
+  if (has_part(CURLUPART_USER) || has_part(CURLUPART_PASSWORD)) {
     return make_input_error("a URL must not have a user or a password: put them in a file");
   }
-  if (const auto scheme = get_part(CURLUPART_SCHEME); scheme != "http" && scheme != "https") {
-    return make_input_error("a URL must start with http:// or https://");
+  if (url.find_first_of("?#") != std::string::npos) {
+    return make_input_error("a URL must not have a query or a fragment");
+  }
+  if (credentials.has_secret() && !is_https) {
+    return make_input_error("a password or a token needs an https URL");
   }
   return {};
 }

@@ -2,7 +2,6 @@
 
 #include <chrono>
 #include <cstdint>
-#include <filesystem>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -11,18 +10,9 @@
 #include <vector>
 
 #include "common/result.h"
+#include "platform/http/http_credentials.h"
 
 namespace curlew {
-
-/// Secrets come from files, so that no command line has one. Empty paths are unused.
-struct HttpCredentials {
-  std::filesystem::path
-      ca_path;  ///< Replaces the system's authorities. Servers are always verified.
-  std::filesystem::path certificate_path;  ///< A client certificate in PEM.
-  std::filesystem::path key_path;          ///< Its key, unless the certificate's file has it.
-  std::filesystem::path password_path;     ///< One line, "USER:PASSWORD".
-  std::filesystem::path token_path;        ///< One line with a bearer token.
-};
 
 struct HttpRequest {
   std::string url;  ///< http or https. Redirects are not followed.
@@ -48,9 +38,10 @@ struct HttpResponse {
   std::string body;  ///< Empty for a range.
 };
 
-/// Returns an error unless `url` is an http or https URL without a user or a password. The error
-/// has no password.
-[[nodiscard]] Result<> check_http_url(const std::string& url);
+/// Checks a URL that a user gave. It must be an http or https URL without a user, a password, a
+/// query or a fragment, and https if `credentials` has a secret. The error does not quote it.
+[[nodiscard]] Result<> check_http_url(const std::string& url,
+                                      const HttpCredentials& credentials = {});
 
 /// Percent-encodes everything but letters, digits and "-._~".
 [[nodiscard]] std::string escape_url_text(std::string_view text);

@@ -1,11 +1,7 @@
 #include "platform/http/http_transfer.h"
 
-#include <unistd.h>
-
 #include <cstring>
 #include <utility>
-
-#include "common/text.h"
 
 namespace curlew {
 namespace {
@@ -16,39 +12,7 @@ constexpr std::size_t kMaxErrorBodySize = 4096;
 /// libcurl keeps all headers, and has no limit of its own before release 8.3.
 constexpr std::size_t kMaxHeaderSize = 65536;
 
-Result<std::string> read_secret(const std::filesystem::path& path) {
-  constexpr std::size_t kMaxSize = 65536;
-  if (path.empty()) {
-    return "";
-  }
-  CURLEW_ASSIGN_OR_RETURN(const std::string text, read_text_file(path, kMaxSize));
-  const std::vector<std::string_view> lines = split_lines(text);
-  if (lines.empty() || lines[0].empty() ||
-      !trim_whitespace(std::string_view(text).substr(lines[0].size())).empty()) {
-    return make_input_error("{}: the file must have exactly one line", path.string());
-  }
-  return std::string(lines[0]);
-}
-
 }  // namespace
-
-Result<LoadedCredentials> load_credentials(const HttpCredentials& credentials) {
-  for (const auto& path :
-       {credentials.ca_path, credentials.certificate_path, credentials.key_path}) {
-    if (!path.empty() && ::access(path.c_str(), R_OK) != 0) {
-      return make_read_error(path.string());
-    }
-  }
-  LoadedCredentials loaded{credentials};
-  CURLEW_ASSIGN_OR_RETURN(loaded.user_and_password, read_secret(credentials.password_path));
-  CURLEW_ASSIGN_OR_RETURN(loaded.token, read_secret(credentials.token_path));
-  loaded.token = std::string(trim_whitespace(loaded.token));
-  if (!loaded.user_and_password.empty() &&
-      loaded.user_and_password.find(':') == std::string::npos) {
-    return make_input_error("{}: expected USER:PASSWORD", credentials.password_path.string());
-  }
-  return loaded;
-}
 
 HttpTransfer::HttpTransfer(const LoadedCredentials& credentials)
     : handle_(::curl_easy_init(), ::curl_easy_cleanup) {
@@ -71,6 +35,8 @@ HttpTransfer::HttpTransfer(const LoadedCredentials& credentials)
   ::curl_easy_setopt(handle, CURLOPT_DNS_CACHE_TIMEOUT, 0L);
   // A timeout otherwise blocks the thread until a running lookup returns.
   ::curl_easy_setopt(handle, CURLOPT_QUICK_EXIT, 1L);
+  // If the key's file is replaced by an encrypted one, OpenSSL must not prompt for a passphrase.
+  ::curl_easy_setopt(handle, CURLOPT_KEYPASSWD, "");
   const auto set_text = [handle](CURLoption option, const std::string& text) {
     if (!text.empty()) {
       ::curl_easy_setopt(handle, option, text.c_str());

@@ -10,15 +10,6 @@
 
 namespace curlew {
 
-/// HttpCredentials, with the contents of the files that have secrets.
-struct LoadedCredentials {
-  HttpCredentials paths;
-  std::string user_and_password;
-  std::string token;
-};
-
-[[nodiscard]] Result<LoadedCredentials> load_credentials(const HttpCredentials& credentials);
-
 /// One of libcurl's handles, which serves one request after another.
 class HttpTransfer {
  public:
