@@ -8,7 +8,6 @@
 #include <map>
 #include <unordered_map>
 
-#include "common/text.h"
 #include "stamp_source/call_deadline.h"
 #include "stamp_source/source_client.h"
 
@@ -169,7 +168,7 @@ class ConcurrentSourceSet final : public SourceSet {
         continue;
       }
       CURLEW_RETURN_IF_ERROR(
-          check_location(location, options.credentials).map_error([this](Error error) {
+          check_http_url(location, options.credentials).map_error([this](Error error) {
             return Error{error.kind,
                          fmt::format("source {}: {}", sources_.size() + 1, error.message)};
           }));
@@ -242,18 +241,6 @@ class ConcurrentSourceSet final : public SourceSet {
   }
 
  private:
-  static Result<> check_location(const std::string& url, const HttpCredentials& credentials) {
-    CURLEW_RETURN_IF_ERROR(check_http_url(url));
-    if (url.find_first_of("?#") != std::string::npos) {
-      return make_input_error("the URL must not have a query or a fragment");
-    }
-    if (!equals_ignoring_case(url.substr(0, 6), "https:") &&
-        (!credentials.password_path.empty() || !credentials.token_path.empty())) {
-      return make_input_error("a password or a token needs an https URL");
-    }
-    return {};
-  }
-
   /// Calls `start_call(index, deadline, callback)` for each available source, and waits for the
   /// callbacks.
   template <typename Value>
