@@ -2,14 +2,12 @@
 
 #include <algorithm>
 #include <array>
-#include <bit>
-#include <charconv>
 #include <cstring>
 
 #include "common/prefetch.h"
-#include "stamp_format/file_name.h"
 #include "stream/disorder_tracker.h"
 #include "stream/input_formats.h"
+#include "stream/record_file_identity.h"
 #include "stream/record_index.h"
 
 namespace curlew {
@@ -31,18 +29,12 @@ class RecordStampReader final : public StampReader {
   void apply_metadata(const StampFileMetadata& metadata) {
     declared_limits_ = {metadata.max_distance_ns, metadata.max_disorder_ns};
     SourceSummary& summary = get_summary();
-    is_series_continued_ = metadata.host_name.back() == StampFileMetadata::kSeriesContinues;
+    identity_ = RecordFileIdentity::from_metadata(metadata);
     summary.refused_event_count = metadata.refused_event_count;
     header_checksum_ = metadata.get_checksum();
-    const auto name = std::span(metadata.host_name)
-                          .first(metadata.host_name.size() - (is_series_continued_ ? 1 : 0));
-    summary.host_name = {name.begin(), std::ranges::find(name, '\0')};
-    if (summary.host_name.size() < StampFileMetadata::kWriterIdIndex) {
-      const char* const digits = &metadata.host_name[StampFileMetadata::kWriterIdIndex];
-      std::from_chars(digits, digits + StampFileMetadata::kWriterIdSize, header_writer_id_, 16);
-    }
-    if (metadata.boot_id != StampFileMetadata{}.boot_id) {
-      summary.boot_id = fmt::format("{:02x}", fmt::join(metadata.boot_id, ""));
+    summary.host_name = identity_.host_name;
+    summary.boot_id = identity_.boot_id;
+    if (!identity_.boot_id.empty()) {
       summary.page_id = metadata.page_id;
       summary.unmasked_page_id = metadata.mask_page_id(metadata.page_id);
     }
@@ -53,9 +45,9 @@ class RecordStampReader final : public StampReader {
     first_record_ = decode_record(get_input().peek_bytes(sizeof(StampRecord)).value_or(""));
     const StampRecord end = decode_record(get_file().read_suffix(sizeof end).value_or(""));
     has_end_record_ = end.earliest_distance_ns == StampRecord::kEnd;
-    InputOrigin origin = identify_by_end(end);
+    InputOrigin origin = identity_.infer_origin(get_file().get_path(), first_record_, end);
     // A finished file without an identifier is from release 0.2.0 or earlier.
-    origin.content_key = {get_host_key(), get_record_offset(version_, 0),
+    origin.content_key = {identity_.get_host_key(), get_record_offset(version_, 0),
                           !origin.fingerprint.empty() || (version_ > 1 && !has_end_record_)};
     return origin;
   }
@@ -193,44 +185,6 @@ class RecordStampReader final : public StampReader {
     return time_ns;
   }
 
-  [[nodiscard]] std::string get_host_key() const {
-    return get_summary().boot_id + get_summary().host_name;
-  }
-
-  [[nodiscard]] std::string format_writer_key(std::uint64_t writer_id) const {
-    return fmt::format("{} {}", get_host_key(), writer_id);
-  }
-
-  void set_writer_keys(InputOrigin& origin, std::uint64_t writer_id) const {
-    origin.writer_key = format_writer_key(writer_id);
-    origin.series_writer_key = fmt::format("{} {}", get_summary().boot_id, writer_id);
-  }
-
-  [[nodiscard]] InputOrigin identify_by_end(const StampRecord& end) const {
-    const auto file_id = std::bit_cast<RecordFileId>(end.time_ns);
-    if (end.earliest_distance_ns != StampRecord::kEnd || file_id.writer_id == 0) {
-      InputOrigin origin = infer_stamp_file_origin(get_file().get_path());
-      if (origin.file_number && header_writer_id_ != 0) {
-        set_writer_keys(origin, header_writer_id_);
-        origin.successor_key = format_writer_key(get_successor_id(header_writer_id_));
-      }
-      return origin;
-    }
-    InputOrigin origin = identify_by_ordinal(file_id.ordinal);
-    set_writer_keys(origin, file_id.writer_id);
-    // The 36 bits of `writer_id` collide among 100,000 writers.
-    origin.fingerprint =
-        fmt::format("{} {} {} {}", origin.writer_key, std::uint64_t{file_id.ordinal},
-                    first_record_.time_ns, first_record_.event_id);
-    if (file_id.ordinal == 0) {
-      origin.writer_key = origin.fingerprint;
-    } else {
-      origin.successor_key = format_writer_key(get_successor_id(file_id.writer_id));
-    }
-    origin.is_series_continued = is_series_continued_;
-    return origin;
-  }
-
   /// After a power loss, zeros can replace the data from a sector boundary inside a record.
   /// `record` has an `event_id` of 0, and `buffered_bytes` follow it.
   Result<bool> is_torn(const StampRecord& record, std::string_view buffered_bytes) {
@@ -248,14 +202,6 @@ class RecordStampReader final : public StampReader {
     // A killed writer's last event may well have an `event_id` of 0.
     return next_bytes.empty() ? lacks_distances
                               : next_bytes.find_first_not_of('\0') == std::string::npos;
-  }
-
-  [[nodiscard]] InputOrigin identify_by_ordinal(std::uint64_t ordinal) const {
-    const auto name = parse_rotated_path(strip_compression_extension(get_file().get_path()));
-    if (name && ((name->file_number + 1) & RecordFileId::kMaxOrdinal) == ordinal) {
-      return {name->writer_path, name->file_number};
-    }
-    return {get_file().get_path(), ordinal == 0 ? std::nullopt : std::optional{ordinal - 1}};
   }
 
   /// An interval that overflows wraps, and then fails validation.
@@ -404,9 +350,8 @@ class RecordStampReader final : public StampReader {
   std::uint32_t version_;
   std::size_t event_id_column_;
   std::uint32_t header_checksum_ = 0;
-  bool is_series_continued_ = false;
   bool has_end_record_ = false;
-  std::uint64_t header_writer_id_ = 0;  ///< 0 if the header has none.
+  RecordFileIdentity identity_;
   StampRecord first_record_;
   std::uint64_t record_index_ = 0;
   std::uint64_t next_prefetch_index_ = 0;
@@ -429,8 +374,7 @@ OpenedReader open_record_stamps(InputFile file, ReaderContext& context) {
       header.record_size != kExpected.record_size) {
     return make_input_error(
         "{}: byte 8: expected version {}, or version 1 or 2 with {}-byte records, got version {} "
-        "with {}-byte "
-        "records",
+        "with {}-byte records",
         file.get_path(), stamp_format::kVersion, kExpected.record_size, header.version,
         header.record_size);
   }
