@@ -5,24 +5,16 @@
 #include <functional>
 
 #include "bench/simulate/bound_sampler.h"
-#include "bench/simulate/daemon_inbox.h"
 #include "bench/simulate/daemon_settings.h"
+#include "bench/simulate/simulated_daemon.h"
 #include "client/page_reader.h"
-#include "client/page_writer.h"
 #include "client/recorded_span.h"
 #include "common/min_max.h"
 #include "common/prefetch.h"
-#include "host/calibration_store.h"
 #include "host/save_scheduler.h"
 
 namespace curlew {
 namespace {
-
-/// Two fsync calls on a busy SSD.
-constexpr Duration kSaveLatency = std::chrono::milliseconds{10};
-
-/// Not less than the number of FileSystem calls in one save.
-constexpr std::size_t kMaxSaveCallCount = 6;
 
 /// A daemon that runs on a working disk replaces both calibration files within this time.
 constexpr Duration kMaxSaveLifetime = 4 * SaveScheduler::kSaveInterval;
@@ -34,29 +26,6 @@ constexpr int kResyncProbeDivisor = 50;
 CounterTime to_counter_time(CounterTicks counter) { return CounterTime{Duration{counter}}; }
 
 }  // namespace
-
-struct SimulatedHost::Daemon {
-  Daemon(SimulatedHost& machine, HostSettings host_settings)
-      : settings(std::move(host_settings)),
-        store(machine.disk_),
-        page_writer(machine.page_, {}, [&machine] { return machine.now_counter_; }),
-        nonce_source(settings.seed),
-        host(settings, store.load_calibrations(), page_writer, nonce_source, machine,
-             machine.now_counter_),
-        inbox(host, machine.scenario_, machine.host_index_) {}
-
-  HostSettings settings;
-  CalibrationStore store;
-  PageWriter page_writer;
-  SeededNonceSource nonce_source;
-  Host host;
-  DaemonInbox inbox;
-  /// The last result of get_next_timer(), and when the counter reaches it.
-  std::optional<CounterTicks> timer_counter;
-  sim::ScenarioTime timer_time{};
-  ByteView pending_save;
-  sim::ScenarioTime save_time = sim::kNever;
-};
 
 SimulatedHost::SimulatedHost(const sim::Scenario& scenario, const RunDescription& run,
                              const SimulationOptions& options, std::size_t host_index,
@@ -103,11 +72,11 @@ void SimulatedHost::run_epoch(sim::ScenarioTime epoch_end, Tally& tally) {
   const bool can_save = is_running && !disk_.is_stalled();
   // A real daemon sleeps on the kernel's clock, so a backward jump does not postpone its timer.
   if (is_running && std::exchange(has_counter_jumped_, false)) {
-    daemon_->host.handle_timer(now_counter_);
+    daemon_->get_host().handle_timer(now_counter_);
   }
   while (true) {
-    const sim::ScenarioTime timer_time = is_running ? find_timer_time() : sim::kNever;
-    const sim::ScenarioTime save_time = can_save ? daemon_->save_time : sim::kNever;
+    const sim::ScenarioTime timer_time = is_running ? daemon_->find_timer_time(now_) : sim::kNever;
+    const sim::ScenarioTime save_time = can_save ? daemon_->get_save_time() : sim::kNever;
     const sim::ScenarioTime reply_time = network_.get_next_reply_time();
     const sim::ScenarioTime ptp_time = ptp_network_.get_next_time();
     const sim::ScenarioTime time =
@@ -118,8 +87,8 @@ void SimulatedHost::run_epoch(sim::ScenarioTime epoch_end, Tally& tally) {
     }
     if (time == timer_time) {
       now_ = std::max(now_, time);
-      now_counter_ = std::max(now_counter_, *daemon_->timer_counter);
-      daemon_->host.handle_timer(now_counter_);
+      now_counter_ = std::max(now_counter_, daemon_->get_timer_counter());
+      daemon_->get_host().handle_timer(now_counter_);
       continue;
     }
     advance_clock(std::max(now_, time));
@@ -131,7 +100,7 @@ void SimulatedHost::run_epoch(sim::ScenarioTime epoch_end, Tally& tally) {
       take_probe(true);
       probe_time_ = probe_schedule_.draw_next_time();
     } else if (time == save_time) {
-      complete_save();
+      daemon_->complete_save();
     } else {
       take_resync_probe();
     }
@@ -149,24 +118,8 @@ void SimulatedHost::plan_epoch(sim::ScenarioTime epoch_end, std::size_t worker_i
   if (!condition_.is_daemon_running()) {
     return;
   }
-  daemon_->inbox.deliver_buffered_events(get_instant());
-  daemon_->timer_counter.reset();
-  PollScheduler scheduler = daemon_->host.get_poll_scheduler();
-  scheduler.extrapolate_limits();
-  network_.plan_demands(scheduler);
-  const CounterTime last_counter{Duration{counter_.get_ticks(epoch_end - Duration{1})}};
-  sim::ScenarioTime send_time = now_;
-  while (scheduler.get_next_due() <= last_counter) {
-    const CounterTime due = std::max(scheduler.get_next_due(), CounterTime{Duration{now_counter_}});
-    const CounterTicks send_counter = due.time_since_epoch().count();
-    send_time = counter_.find_time(send_counter, send_time);
-    const DuePoll poll = scheduler.take_due_poll(due);
-    if (ptp_network_.has_source(poll.server_index)) {
-      continue;
-    }
-    network_.plan_request(poll, scheduler.get_plan(poll.server_index).get_follow_up_count(),
-                          send_counter, send_time);
-  }
+  daemon_->get_inbox().deliver_buffered_events(get_instant());
+  daemon_->plan_polls(now_, epoch_end);
 }
 
 void SimulatedHost::record_totals(Tally& tally) {
@@ -184,9 +137,9 @@ void SimulatedHost::record_totals(Tally& tally) {
 WarmHostState SimulatedHost::export_state(Tally& tally) {
   set_tally(tally);
   if (condition_.is_daemon_running() && !disk_.is_stalled()) {
-    complete_save();
-    daemon_->host.request_save(now_counter_);
-    complete_save();
+    daemon_->complete_save();
+    daemon_->get_host().request_save(now_counter_);
+    daemon_->complete_save();
   }
   stop_daemon();
   return {disk_.get_image(), disk_snapshots_, last_saved_, condition_.boot_index, page_};
@@ -197,7 +150,7 @@ void SimulatedHost::send_packet(std::size_t server_index, FlowId flow_id, ByteVi
     ptp_network_.send_message(server_index, packet, now_);
     return;
   }
-  daemon_->inbox.record_request(get_instant());
+  daemon_->get_inbox().record_request(get_instant());
   network_.send_request(server_index, flow_id, packet, now_counter_, now_);
 }
 
@@ -206,13 +159,12 @@ void SimulatedHost::read_hardware_clock(std::size_t server_index, const PhcReque
 }
 
 void SimulatedHost::start_save(ByteView encoded_calibration) {
-  daemon_->pending_save = encoded_calibration;
-  daemon_->save_time = now_ + kSaveLatency;
+  daemon_->start_save(encoded_calibration, now_);
 }
 
 bool SimulatedHost::needs_save_contents() const {
   // Before the first publication, saves end with the inherited holdover, so any can be the last.
-  if (!daemon_->host.get_progress().first_published_rate) {
+  if (!daemon_->get_host().get_progress().first_published_rate) {
     return true;
   }
   // The disk is read only after a fault, and by export_state() at the end of the warmup.
@@ -261,20 +213,9 @@ void SimulatedHost::advance_clock(sim::ScenarioTime time) {
   now_counter_ = counter_.get_ticks(time);
 }
 
-sim::ScenarioTime SimulatedHost::find_timer_time() {
-  const CounterTicks due_counter = daemon_->host.get_next_timer();
-  if (due_counter != daemon_->timer_counter) {
-    const sim::ScenarioTime planned_time = network_.find_planned_time(due_counter);
-    daemon_->timer_counter = due_counter;
-    daemon_->timer_time =
-        planned_time != sim::kNever ? planned_time : counter_.find_time(due_counter, now_);
-  }
-  return daemon_->timer_time;
-}
-
 void SimulatedHost::receive_reply() {
   if (const IncomingReply& reply = network_.get_next_reply(); network_.is_port_open(reply)) {
-    daemon_->inbox.receive_reply(reply, get_instant(), condition_.is_daemon_running());
+    daemon_->get_inbox().receive_reply(reply, get_instant(), condition_.is_daemon_running());
   }
   network_.remove_next_reply();
 }
@@ -282,15 +223,8 @@ void SimulatedHost::receive_reply() {
 void SimulatedHost::run_ptp_event() {
   if (std::optional<PtpDelivery> delivery = ptp_network_.run_next_event(*tally_);
       delivery && daemon_) {
-    daemon_->inbox.receive_ptp_result(std::move(*delivery), get_instant(),
-                                      condition_.is_daemon_running());
-  }
-}
-
-void SimulatedHost::complete_save() {
-  if (std::exchange(daemon_->save_time, sim::kNever) != sim::kNever) {
-    daemon_->host.handle_save_result(daemon_->store.save_calibration(daemon_->pending_save),
-                                     now_counter_);
+    daemon_->get_inbox().receive_ptp_result(std::move(*delivery), get_instant(),
+                                            condition_.is_daemon_running());
   }
 }
 
@@ -313,7 +247,8 @@ void SimulatedHost::take_probe(bool is_scored) {
   scorer_.record_probe(probe, *tally_);
   if (probe.answer && is_bound_sampled(scenario_, host_index_, now_) &&
       condition_.is_daemon_running()) {
-    if (const auto terms = split_answer_bound(reading, daemon_->host.get_status(now_counter_))) {
+    if (const auto terms =
+            split_answer_bound(reading, daemon_->get_host().get_status(now_counter_))) {
       record_bound_terms(*terms, *tally_);
     }
   }
@@ -371,7 +306,7 @@ void SimulatedHost::apply_fault(const sim::HostFault& fault) {
     case kFreeze:
     case kThaw:
       if (daemon_) {
-        daemon_->inbox.add_suspension(fault.amount);
+        daemon_->get_inbox().add_suspension(fault.amount);
       }
       break;
     case kDiskMode:
@@ -392,8 +327,11 @@ void SimulatedHost::start_daemon() {
                                    const EstimatorSettings& estimator_settings) {
     return honest_bound_.observe_estimator(make_estimator(estimator_settings), estimator_settings);
   };
-  daemon_ = std::make_unique<Daemon>(*this, std::move(settings));
-  history_.handle_daemon_start(daemon_->settings, get_instant());
+  daemon_ = std::make_unique<SimulatedDaemon>(
+      scenario_, host_index_, std::move(settings),
+      SimulatedDaemon::Machine{disk_, page_, counter_, now_counter_, network_, ptp_network_,
+                               *this});
+  history_.handle_daemon_start(daemon_->get_settings(), get_instant());
 }
 
 void SimulatedHost::restart_daemon(const sim::HostFault& fault, bool is_reboot) {
@@ -408,8 +346,8 @@ void SimulatedHost::restart_daemon(const sim::HostFault& fault, bool is_reboot) 
   scorer_.record_restart({now_, is_reboot, is_disk_kept, last_saved_}, *tally_);
   start_daemon();
   scorer_.record_loaded_calibration(
-      observe_calibration(daemon_->host.get_progress().loaded_calibration,
-                          daemon_->host.get_status(now_counter_).baseline_span),
+      observe_calibration(daemon_->get_host().get_progress().loaded_calibration,
+                          daemon_->get_host().get_status(now_counter_).baseline_span),
       *tally_);
   restart_time_ = now_;
   resync_probe_time_ = now_;
@@ -419,13 +357,8 @@ void SimulatedHost::stop_daemon() {
   if (!daemon_) {
     return;
   }
-  if (daemon_->save_time != sim::kNever) {
-    // The save in progress stops at a random system call, and nobody sees its result.
-    disk_.limit_calls(disk_random_.draw_index(kMaxSaveCallCount + 1));
-    static_cast<void>(daemon_->store.save_calibration(daemon_->pending_save));
-    disk_.limit_calls(std::nullopt);
-  }
-  const HostProgress& progress = daemon_->host.get_progress();
+  daemon_->interrupt_save(disk_random_);
+  const HostProgress& progress = daemon_->get_host().get_progress();
   traffic_.request_count += static_cast<std::int64_t>(progress.request_count);
   traffic_.exchange_count += static_cast<std::int64_t>(progress.exchange_count);
   if (progress.saved_calibration) {

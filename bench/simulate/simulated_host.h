@@ -23,7 +23,9 @@
 
 namespace curlew {
 
-/// One machine in virtual time: the production Host, its disk and clock page, and an application
+class SimulatedDaemon;
+
+/// One machine in virtual time: its daemon, its disk and clock page, and an application
 /// that probes the page. The Host sees only counter values, packets and files.
 class SimulatedHost final : private HostActions {
  public:
@@ -53,9 +55,6 @@ class SimulatedHost final : private HostActions {
   [[nodiscard]] WarmHostState export_state(Tally& tally);
 
  private:
-  /// The state that ends with the daemon's process.
-  struct Daemon;
-
   void send_packet(std::size_t server_index, FlowId flow_id, ByteView packet) override;
   void read_hardware_clock(std::size_t server_index, const PhcRequest& request) override;
   void start_save(ByteView encoded_calibration) override;
@@ -69,10 +68,8 @@ class SimulatedHost final : private HostActions {
   void set_tally(Tally& tally);
   void report_page();
   void advance_clock(sim::ScenarioTime time);
-  sim::ScenarioTime find_timer_time();
   void receive_reply();
   void run_ptp_event();
-  void complete_save();
   void take_probe(bool is_scored);
   void take_resync_probe();
   Probe read_page(Reading& reading);
@@ -91,7 +88,7 @@ class SimulatedHost final : private HostActions {
 
   sim::ScenarioTime now_{};
   CounterTicks now_counter_ = 0;
-  std::unique_ptr<Daemon> daemon_;
+  std::unique_ptr<SimulatedDaemon> daemon_;
   sim::HostCondition condition_;
   bool has_counter_jumped_ = false;
   sim::HostCounter counter_;
