@@ -4,7 +4,7 @@
 
 #include <utility>
 
-#include "bench/emulation/tunnel_packet.h"
+#include "bench/emulation/request_timer.h"
 #include "platform/udp/datagram_batch.h"
 
 namespace curlew {
@@ -25,13 +25,16 @@ class PtpTunnelSocket {
   [[nodiscard]] int get_descriptor() const { return socket_.get_descriptor(); }
 
   bool send_packet(ByteView payload, std::uint16_t source_port) {
-    const auto counter = static_cast<std::int64_t>(read_counter_());
-    encode_tunnel_packet({.host_index = host_index_,
-                          .request_time = counter,
-                          .wire_time = counter,
-                          .source_port = source_port},
-                         payload, datagram_);
+    TunnelHeader header = timer_.make_header(read_counter_());
+    header.host_index = host_index_;
+    header.source_port = source_port;
+    encode_tunnel_packet(header, payload, datagram_);
     return socket_.send_datagram(datagram_, address_);
+  }
+
+  /// Makes a request that follows at once a reaction to `packet`.
+  void record_reply(const TunnelPacket& packet) {
+    timer_.record_reply(static_cast<std::uint64_t>(packet.header.wire_time), read_counter_());
   }
 
   /// Returns std::nullopt once the socket is empty. Skips the packets of an earlier boot.
@@ -61,6 +64,7 @@ class PtpTunnelSocket {
   SocketAddress address_;
   std::function<std::uint64_t()> read_counter_;
   std::uint32_t host_index_;
+  RequestTimer timer_;
   ReceiveBatch batch_{1};
   Bytes datagram_;
 };
@@ -80,6 +84,7 @@ class PtpTunnel final : public ClientTransport {
     if (!packet) {
       return std::nullopt;
     }
+    socket_.record_reply(*packet);
     ReceivedReply reply{packet->payload, static_cast<std::uint64_t>(packet->header.wire_time)};
     if (packet->header.request_time != packet->header.wire_time) {
       reply.counter_send = packet->header.request_time;

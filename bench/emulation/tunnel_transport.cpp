@@ -2,18 +2,12 @@
 
 #include <utility>
 
-#include "bench/emulation/tunnel_packet.h"
+#include "bench/emulation/request_timer.h"
 #include "bench/sim/source_ports.h"
 #include "platform/udp/datagram_batch.h"
 
 namespace curlew {
 namespace {
-
-/// A request that comes this soon after the daemon has read a reply is its reaction to that reply.
-/// The emulated counter has 1 GHz.
-constexpr std::uint64_t kMaxReactionTicks = 2'000'000;
-/// A reply that is read later has waited for a paused daemon, and not for the bench.
-constexpr std::uint64_t kMaxBenchLagTicks = 100'000'000;
 
 class TunnelTransport final : public ClientTransport {
  public:
@@ -31,15 +25,9 @@ class TunnelTransport final : public ClientTransport {
   void set_flow_id(FlowId flow_id) override { source_port_ = ports_.open_port(flow_id); }
 
   bool send_request(ByteView bytes) override {
-    const auto counter = static_cast<std::int64_t>(find_departure_counter());
-    TunnelHeader header{.host_index = host_index_,
-                        .request_time = counter,
-                        .wire_time = counter,
-                        .source_port = source_port_};
-    if (const std::optional<ReplyCounters> reply = std::exchange(last_reply_, std::nullopt)) {
-      header.context = {static_cast<std::int64_t>(reply->read - reply->arrival),
-                        static_cast<std::int64_t>(counter - reply->arrival)};
-    }
+    TunnelHeader header = timer_.make_header(clocks_.read_counter());
+    header.host_index = host_index_;
+    header.source_port = source_port_;
     encode_tunnel_packet(header, bytes, datagram_);
     send_batch_.add_datagram(datagram_, emulator_address_);
     return send_batch_.send_datagrams(socket_) == 0;
@@ -58,27 +46,13 @@ class TunnelTransport final : public ClientTransport {
         static_cast<std::uint64_t>(packet->header.wire_time) > now) {
       return ReceivedReply{.counter_receive = now};
     }
-    last_reply_ = {static_cast<std::uint64_t>(packet->header.wire_time), now};
+    timer_.record_reply(static_cast<std::uint64_t>(packet->header.wire_time), now);
     return ReceivedReply{.bytes = packet->payload,
                          .counter_receive = static_cast<std::uint64_t>(packet->header.wire_time),
                          .counter_send = packet->header.request_time};
   }
 
  private:
-  struct ReplyCounters {
-    std::uint64_t arrival;
-    std::uint64_t read;
-  };
-
-  /// The bench delivers a reply milliseconds after its modelled arrival. A reaction leaves at that
-  /// arrival, or it would never find the host awake.
-  [[nodiscard]] std::uint64_t find_departure_counter() const {
-    const std::uint64_t now = clocks_.read_counter();
-    const bool is_reaction = last_reply_ && now - last_reply_->read < kMaxReactionTicks &&
-                             last_reply_->read - last_reply_->arrival < kMaxBenchLagTicks;
-    return is_reaction ? last_reply_->arrival : now;
-  }
-
   UdpSocket socket_;
   SocketAddress emulator_address_;
   TransportClocks clocks_;
@@ -86,7 +60,7 @@ class TunnelTransport final : public ClientTransport {
   /// They start at the real port, which differs after a restart.
   sim::SourcePorts ports_;
   sim::SourcePort source_port_ = 0;
-  std::optional<ReplyCounters> last_reply_;
+  RequestTimer timer_;
   ReceiveBatch receive_batch_{1};
   SendBatch send_batch_{1};
   Bytes datagram_;

@@ -8,7 +8,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// A small shard has too few packets to share wake-ups.
+/// A small fleet has too few packets to share wake-ups and datagrams.
 constexpr Duration kTickIntervalPerHost = 10us;
 constexpr Duration kMaxTickInterval = 10ms;
 /// The longest wait between two checks for a stop request.
@@ -20,7 +20,7 @@ void wait_for_packets(const RunPlan& plan, std::span<pollfd> descriptors, Durati
                       bool has_modelled_timestamps) {
   if (has_modelled_timestamps && timeout > 0ns) {
     const Duration interval =
-        std::min<Duration>(kTickIntervalPerHost * plan.shard_host_count, kMaxTickInterval);
+        std::min<Duration>(kTickIntervalPerHost * plan.fleet_host_count, kMaxTickInterval);
     const Duration delay = interval - plan.clock.read_time() % interval;
     std::this_thread::sleep_for(delay);
     timeout -= delay;

@@ -157,7 +157,7 @@ Result<std::unique_ptr<RunRecorder>> run_fleet(const RunPlan& plan, const ShardL
         fleet->add_relay_fleet({relays->scenario,
                                 describe_live_run(relays->scenario, relays->layout),
                                 relays->layout.get_hosts(0), plan.daemon_start_time, plan.clock,
-                                plan.shard_host_count}));
+                                plan.fleet_host_count}));
     CURLEW_RETURN_IF_ERROR(start_daemons(*relay_fleet, relays->layout, relays->hand_over));
   }
   const EventRecorders recorders = add_event_recorders(machines, fleet->get_memory_directory());

@@ -64,6 +64,9 @@ class PtpEmulator {
     if (!request || !clients_.contains(request->host_index)) {
       return;
     }
+    if (request->read_lag) {
+      context_.read_lag.record_lag(*request->read_lag);
+    }
     Client& client = clients_.at(request->host_index);
     due_times_.erase({client.network.get_next_time(), request->host_index});
     if (request->source_port == 0) {

@@ -22,8 +22,8 @@ struct RunPlan {
   /// When the daemons first start.
   sim::ScenarioTime daemon_start_time{};
   RunClock clock;
-  /// The relays' plan has the count of the hosts that they serve.
-  std::size_t shard_host_count = hosts.get_host_count();
+  /// Of all shards. The relays' plan has the count of the hosts that they serve.
+  std::size_t fleet_host_count = scenario.get_host_count();
 };
 
 /// The state that all threads of a run share. Thread-safe.

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "bench/emulation/ptp_tunnel.h"
 #include "bench/emulation/tunnel_handler.h"
 #include "bench/emulation/tunnel_transport.h"
 #include "ntp/client_association.h"
@@ -42,12 +43,21 @@ TEST(TunnelTransportTest, SuppliesBothCounters) {
   EXPECT_TRUE(deliver_tunnel_packet({42, 700, 800, {}, port}).bytes.empty());
 }
 
-TEST(TunnelTransportTest, ReactionToAReplyLeavesAtItsModelledArrival) {
+class TunnelReactionTest : public testing::TestWithParam<SourceKind> {};
+
+INSTANTIATE_TEST_SUITE_P(Protocols, TunnelReactionTest,
+                         testing::Values(SourceKind::kNtp, SourceKind::kPtp));
+
+TEST_P(TunnelReactionTest, LeavesAtTheModelledArrivalOfTheReply) {
   const UdpSocket peer = UdpSocket::open_bound_socket(make_address("127.0.0.1")).value();
   ReceiveBatch batch(1);
   std::int64_t now = 0;
+  const TransportClocks clocks{[&] { return now; }};
   const auto transport =
-      open_tunnel_transport(peer.get_local_address(), {[&] { return now; }}, 0).value();
+      (GetParam() == SourceKind::kNtp
+           ? open_tunnel_transport(peer.get_local_address(), clocks, 0)
+           : open_ptp_tunnel(peer.get_local_address(), {.kind = GetParam()}, clocks, 0))
+          .value();
   transport->set_flow_id(0);
   SocketAddress host_address;
   const auto send_request = [&] {
