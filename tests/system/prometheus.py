@@ -4,6 +4,7 @@ import contextlib
 import dataclasses
 import http.client
 import json
+import re
 import socket
 import urllib.parse
 from collections.abc import Iterator, Sequence
@@ -17,6 +18,12 @@ ALERT_RULES = SOURCE_DIRECTORY / "packaging/prometheus/alerts.yml"
 PROMETHEUS = TOOLS_DIRECTORY / "bin/prometheus"
 # The longest that the rules support.
 SCRAPE_INTERVAL_S = 15
+
+
+def list_host_metric_names() -> set[str]:
+    """Returns the hosts' metrics that the alert rules read."""
+    # The other names are those of recording rules and of the stream's mergers.
+    return set(re.findall(r"(?<!:)curlew_(?!stream_)\w+", ALERT_RULES.read_text()))
 
 
 def run_promtool(*arguments: object, input_text: str = "") -> None:

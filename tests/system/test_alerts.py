@@ -8,10 +8,10 @@ import time
 from pathlib import Path
 
 import pytest
-from curlew_daemon import Host
+from curlew_daemon import Host, start_local_servers
 from programs import start_program, wait_until
-from prometheus import ALERT_RULES, run_promtool, start_prometheus
-from scripted_server import ScriptedServer, start_scripted_servers
+from prometheus import ALERT_RULES, list_host_metric_names, run_promtool, start_prometheus
+from scripted_server import get_addresses, start_scripted_servers
 
 HOSTS_PER_SITE = 2
 
@@ -91,13 +91,12 @@ def test_alerts_on_the_stream(
 
 
 def start_site(
-    stack: contextlib.ExitStack, directory: Path, settings: str
-) -> tuple[list[ScriptedServer], list[str]]:
-    """Returns six servers, named s0 to s5, and the exporters' addresses of their hosts."""
-    servers = stack.enter_context(start_scripted_servers(6))
-    settings += '\nlog_level = "warn"\n' + "".join(
-        f'[[server]]\naddress = "{server.address}"\nname = "s{index}"\n'
-        for index, server in enumerate(servers)
+    stack: contextlib.ExitStack, directory: Path, server_addresses: list[str]
+) -> list[str]:
+    """Returns the exporters' addresses of hosts that name their servers s0, s1 and so on."""
+    settings = 'log_level = "warn"\n' + "".join(
+        f'[[server]]\naddress = "{address}"\nname = "s{index}"\n'
+        for index, address in enumerate(server_addresses)
     )
     addresses = []
     for host_index in range(HOSTS_PER_SITE):
@@ -111,15 +110,16 @@ def start_site(
         )
         assert exporter.stdout is not None
         addresses.append(exporter.stdout.readline().split()[-1])
-    return servers, addresses
+    return addresses
 
 
 def test_live_faults_alert_within_a_minute_and_a_quiet_site_does_not(tmp_path: Path) -> None:
     with contextlib.ExitStack() as stack:
-        servers, faulty_targets = start_site(stack, tmp_path / "faulty", "")
-        # Scripted servers on a loaded machine may not keep the default tolerance.
-        quiet_settings = 'tolerance = "800us"\nmin_delay_increase = "2ms"'
-        quiet_targets = start_site(stack, tmp_path / "quiet", quiet_settings)[1]
+        servers = stack.enter_context(start_scripted_servers(6))
+        faulty_targets = start_site(stack, tmp_path / "faulty", get_addresses(servers))
+        # Unlike scripted servers, these keep the default thresholds on a loaded machine.
+        quiet_servers = stack.enter_context(start_local_servers(6))
+        quiet_targets = start_site(stack, tmp_path / "quiet", quiet_servers)
         query_api = stack.enter_context(
             start_prometheus(tmp_path, {"faulty": faulty_targets, "quiet": quiet_targets})
         ).query_api
@@ -160,6 +160,10 @@ def test_live_faults_alert_within_a_minute_and_a_quiet_site_does_not(tmp_path: P
         alerts = wait_until(get_expected_alerts, "an alert for each fault", timeout=60)
         print(f"all alerts fired within {time.monotonic() - fault_time:.0f} s")
         assert {key for key in alerts if key[0].startswith("CurlewServer")} <= expected
+        wait_until(
+            lambda: list_host_metric_names() <= set(query_api("label/__name__/values")),
+            "every metric of the alert rules",
+        )
         assert query_api('query?query=count_over_time(ALERTS{site="quiet"}[1h])')["result"] == []
 
 

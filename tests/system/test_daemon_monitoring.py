@@ -11,7 +11,7 @@ from pathlib import Path
 from chrony import start_chronyd, write_feed_settings
 from curlew_daemon import Host, start_local_servers
 from programs import SOURCE_DIRECTORY, run_program, start_program, wait_until
-from prometheus import ALERT_RULES, run_promtool
+from prometheus import list_host_metric_names, run_promtool
 from scripted_server import get_addresses, start_scripted_servers
 
 
@@ -77,16 +77,12 @@ def test_exporter_serves_every_metric_of_the_alert_rules(tmp_path: Path) -> None
         version = run_program("curlewd", "--version").stdout.split()[-1]
         assert metrics[f'curlew_build_info{{version="{version}"}}'] == 1
         exported_names = {name.partition("{")[0] for name in metrics}
-        # Only a bound above 50 us has a cause.
-        exported_names.add("curlew_bound_cause_seconds")
-        # Only a fault has these, and test_fleet.py needs both.
-        exported_names |= {
+        # Only a fault gives these, so test_alerts.py checks them on hosts with faults.
+        assert list_host_metric_names() - exported_names <= {
+            "curlew_bound_cause_seconds",
             "curlew_server_fault_age_seconds",
             "curlew_server_delay_increase_seconds",
         }
-        # The other names are those of recording rules and of the stream's mergers.
-        used_names = re.findall(r"(?<!:)curlew_(?!stream_)\w+", ALERT_RULES.read_text())
-        assert set(used_names) <= exported_names
         assert math.isclose(metrics["curlew_tolerance_seconds"], 75e-6)
 
         assert scrape_metrics()["curlew_daemon_up"] == 0
