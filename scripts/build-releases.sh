@@ -21,7 +21,11 @@ if (($# > 0)); then
 fi
 for version in "${versions[@]}"; do
   directory=build/releases/$version
-  [[ $version != "${versions[-1]}" ]] || targets+=(curlewctl curlew-server)
+  if [[ $version == "${versions[-1]}" && $# == 0 ]]; then
+    targets+=(curlewctl curlew-server)
+    # A unity build halves the compile time.
+    options+=(-DCMAKE_UNITY_BUILD=ON -DCMAKE_UNITY_BUILD_BATCH_SIZE=0)
+  fi
   mkdir -p "$directory"
   git archive "${commits[$version]}" | tar --extract --directory "$directory"
   cmake -S "$directory" -B "$directory/build" -G Ninja --log-level=WARNING "${options[@]}" >&2

@@ -1,5 +1,6 @@
 """Curlew works outside the checkout, installed from the packages, from a clone and with pip."""
 
+import csv
 import gzip
 import os
 import re
@@ -22,6 +23,13 @@ add_executable({name} "{source}")
 set_target_properties({name} PROPERTIES OUTPUT_NAME read_time)
 target_link_libraries({name} Curlew::curlew)
 {subdirectory}
+"""
+WRITER_SCRIPT = """
+import curlew, sys
+clock = curlew.Clock(sys.argv[2])
+with curlew.StampWriter(sys.argv[1]) as writer:
+    for event_id in range(100):
+        writer.append_event(clock, event_id)
 """
 
 
@@ -91,11 +99,38 @@ def check_examples(
                 assert before_ns <= latest_ns and earliest_ns <= time.time_ns()
 
 
+def check_recording(prefix: Path, directory: Path, python_command: list[Any]) -> None:
+    """An application's events reach the merge and the live stream, and the audit has their time."""
+    control, stamps_directory = prefix / "bin/curlewctl", directory / "stamps"
+    stamps_directory.mkdir(parents=True)
+    (directory / "sources").write_text(f"host {stamps_directory}\n")
+    with start_local_servers(3) as addresses:
+        host = Host(directory, addresses)
+        with start_program(prefix / "bin/curlewd", "--config", host.config_path) as daemon:
+            host.wait_for_rate()
+            publish = ["--runtime-dir", host.runtime_directory, "publish", stamps_directory]
+            start_ns = time.time_ns()
+            since = time.strftime("%FT%TZ", time.gmtime(start_ns // 10**9))
+            with start_program(control, *publish, "--since", since):
+                path = stamps_directory / "feed.stamps"
+                run_tool(*python_command, "-Bc", WRITER_SCRIPT, path, host.runtime_directory)
+                period = ["--from", start_ns, "--to", time.time_ns() + 10**7]
+                stream = ["stream", "--sources=sources", "--output-dir=stream", *period]
+                assert run_program(control, *stream, cwd=directory).returncode == 0
+            daemon.terminate()
+            assert daemon.wait(60) == 0
+    for command in (["merge", path], ["follow", "--merger", directory / "stream", *period]):
+        rows = csv.DictReader(run_program(control, *command).stdout.splitlines())
+        assert [int(row["event_id"]) for row in rows if row["time_ns"]] == list(range(100))
+    assert "Gaps: 0" in run_tool(control, "audit", "--state-dir", host.state_directory)
+
+
 def check_installation(prefix: Path, directory: Path, python_command: list[Any]) -> None:
     environment = os.environ | {"PKG_CONFIG_PATH": str(prefix / "lib/pkgconfig")}
     commands = build_examples(prefix, directory, environment)
     commands.append([*python_command, "-B", prefix / "share/doc/curlew/examples/read_time.py"])
     check_examples(commands, prefix, directory, environment)
+    check_recording(prefix, directory / "recording", python_command)
 
     scenario = write_scenario(
         directory, 8, (2, 'kind = "server_error", step = "200ms", servers = ["a1", "b1"]')
