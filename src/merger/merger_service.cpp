@@ -1,7 +1,7 @@
 #include "merger/merger_service.h"
 
 #include <condition_variable>
-#include <set>
+#include <map>
 #include <thread>
 
 #include "common/duration_text.h"
@@ -193,11 +193,16 @@ class ThreadedMerger final : public MergerService {
     }
   }
 
-  /// Logs a change of a condition. An empty `problem` means that there is none. Requires `mutex_`.
-  void report_condition(const std::string& subject, const std::string& problem) {
+  /// Logs a change of a condition. An empty `problem` means that there is none. A permanent one
+  /// needs the operator, so it is logged even after another problem. Requires `mutex_`.
+  void report_condition(const std::string& subject, const std::string& problem,
+                        bool is_permanent = false) {
+    const auto known = failing_subjects_.find(subject);
     if (problem.empty() ? failing_subjects_.erase(subject) != 0
-                        : failing_subjects_.size() < kMaxLoggedConditionCount &&
-                              failing_subjects_.insert(subject).second) {
+        : known != failing_subjects_.end()
+            ? is_permanent && !std::exchange(known->second, true)
+            : failing_subjects_.size() < kMaxLoggedConditionCount &&
+                  failing_subjects_.emplace(subject, is_permanent).second) {
       options_.log_message(fmt::format("{}: {}", subject, problem.empty() ? "recovered" : problem));
     }
   }
@@ -311,7 +316,8 @@ class ThreadedMerger final : public MergerService {
       const std::size_t index = indexes[position];
       if (!listing || !scheduler_->get_sources()[index].is_reachable) {
         report_condition("source " + options_.sources[index].name,
-                         listing ? "" : listing.error().message);
+                         listing ? "" : listing.error().message,
+                         !listing && listing.error().kind == ErrorKind::kBadInput);
       }
       scheduler_->observe_source(index, listing ? &*listing : nullptr);
     }
@@ -422,7 +428,7 @@ class ThreadedMerger final : public MergerService {
   bool is_stopping_ = false;
   Result<> result_;
   MergerCounters counters_;
-  std::set<std::string> failing_subjects_;
+  std::map<std::string, bool> failing_subjects_;  ///< True once a permanent problem is logged.
   std::vector<std::jthread> threads_;
 };
 

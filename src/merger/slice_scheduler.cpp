@@ -20,7 +20,7 @@ constexpr std::int64_t kMaxWaitingPollRate = 1000;  ///< Listings a second.
 constexpr std::int64_t kMaxLiveAgeNs = 4 * kSecondNs;
 /// A source is catching up while slices wait for it, and its watermark has risen within this time.
 constexpr std::int64_t kMaxAdvanceIntervalNs = 8 * kSecondNs;
-/// A source that lags by more than this defers no revision.
+/// A source that lags by more than this, or than half of the retention, defers no revision.
 constexpr std::int64_t kMaxDeferralNs = 300 * kSecondNs;
 /// A peer that has heartbeats loses its slices after this many takeover timeouts without progress.
 constexpr std::int64_t kStallTimeoutFactor = 5;
@@ -98,11 +98,12 @@ void SliceScheduler::advance_time(std::int64_t now_ns) {
 }
 
 std::int64_t SliceScheduler::find_first_deferred_slice() const {
+  const std::int64_t max_lag_ns = std::min(kMaxDeferralNs, options_.retention_ns / 2);
   std::int64_t watermark_ns = kStreamLimit;
   for (const SourceProgress& source : sources_) {
     if (!source.waiting_slices.is_empty() &&
         elapsed_ns_ - source.advance_time_ns < kMaxAdvanceIntervalNs &&
-        source.listing->watermark_ns > *now_ns_ - kMaxDeferralNs) {
+        source.listing->watermark_ns > *now_ns_ - max_lag_ns) {
       watermark_ns = std::min(watermark_ns, source.listing->watermark_ns);
     }
   }

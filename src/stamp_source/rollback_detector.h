@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "platform/worker.h"
@@ -10,8 +11,8 @@
 // merger that saw a later listing can tell that events are lost.
 //
 // Invariant: each accepted listing descends from every listing of its index that was observed
-// before its request, by any merger. An index that breaks this rule, or that was replaced, is
-// rejected permanently.
+// before its request, by any merger. An index that has diverged from such a listing, or that was
+// replaced, is rejected permanently. A listing that is only older may be from a cache.
 
 namespace curlew {
 
@@ -35,7 +36,7 @@ struct SourceObservations {
 /// Checks the listings of one source. Not thread-safe.
 class RollbackDetector {
  public:
-  /// Records `listing`, or returns an error if its index is rejected.
+  /// Records `listing`, or returns an error, which has the kind kBadInput if it is permanent.
   [[nodiscard]] Result<> check_listing(const StampIndex& listing, SteadyTime request_time,
                                        SteadyTime now);
 
@@ -47,6 +48,7 @@ class RollbackDetector {
   struct Observation {
     ObservedListing listing;
     SteadyTime time;  ///< A request from before this time may return an older listing.
+    std::optional<std::uint64_t> first_stale_number;  ///< The first lower one since `time`.
   };
 
   void add_listing(const ObservedListing& listing, SteadyTime now);

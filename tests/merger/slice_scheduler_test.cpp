@@ -92,6 +92,41 @@ TEST(SliceSchedulerFairnessTest, RestartedMergerChecksEverySliceDespiteEndlessRe
   EXPECT_EQ(std::ssize(slices), kSliceCount);
 }
 
+TEST(SliceSchedulerDeferralTest, LaggingSourceDefersNoLateRevisionUntilItsSliceExpires) {
+  constexpr std::int64_t kLagNs = 1200 * kTickNs;
+  constexpr std::int64_t kLateTick = 100;
+  for (const std::int64_t retention_ns : {kLagNs / 2, kLagNs + 2 * kTickNs, kStreamLimit}) {
+    SliceScheduler scheduler(
+        {.grid = kGrid, .slices = {kFirstSlice, kStreamLimit}, .retention_ns = retention_ns}, 2);
+    bool is_revised = false;
+    for (std::int64_t tick = 0; tick < 1300; ++tick) {
+      const std::int64_t now_ns = kStartNs + tick * kTickNs;
+      const SourceListing lagging{.watermark_ns = now_ns - kLagNs};
+      SourceListing current{.watermark_ns = now_ns};
+      if (tick >= kLateTick) {
+        current.version.late_change_count = 1;
+        current.late_changes = {{1, {kStartNs, kStartNs + 1}}};
+      }
+      scheduler.observe_source(0, &lagging);
+      scheduler.observe_source(1, &current);
+      scheduler.advance_time(now_ns);
+      while (const std::optional<SliceJob> job = scheduler.start_job()) {
+        const bool is_merged = job->kind == JobKind::kNew || !job->is_revision_deferred;
+        is_revised |= is_merged && tick >= kLateTick && job->slice_index == kFirstSlice;
+        SliceOutcome outcome{.sources = {{.source_index = 0}, {.source_index = 1}}};
+        if (is_merged && lagging.watermark_ns >= job->interval.end_ns) {
+          outcome.sources[0].version = lagging.version;
+        }
+        if (is_merged) {
+          outcome.sources[1].version = current.version;
+        }
+        scheduler.finish_job(*job, outcome);
+      }
+    }
+    EXPECT_TRUE(is_revised) << retention_ns;
+  }
+}
+
 TEST(SliceSchedulerClockTest, WrongSystemClockNeitherExpiresSlicesNorSealsFutureOnes) {
   SliceScheduler scheduler(
       {.grid = kGrid, .slices = {kFirstSlice, kStreamLimit}, .retention_ns = 10 * kGrid.length_ns},

@@ -314,6 +314,20 @@ TEST_F(SnapshotTest, RestartedMergerRefusesTheSourceAfterItsSequenceNumberHasCau
   EXPECT_THAT(list_source().error().message, HasSubstr("rolled back"));
 }
 
+// These two assert the symptom of the limit that the README lists.
+TEST_F(SnapshotTest, MergerWithoutAnObservationTakesTheLostTimeAsIdle) {
+  sources_ = SourceSet::create({get_path()}, {}).value();
+  EXPECT_TRUE(list_interval(get_second(6)).is_complete(get_second(6)));
+}
+
+TEST_F(SnapshotTest, MergerThatMissesAllListedRunsTakesTheLostTimeAsIdle) {
+  for (std::size_t count = 0; count < 2 * kMaxPublisherRunCount; ++count) {
+    restart_publisher();
+    publish(get_time_ns(9));
+  }
+  EXPECT_TRUE(list_interval(get_second(6)).is_complete(get_second(6)));
+}
+
 TEST_F(PublisherTest, RestartOrLongPauseBeginsARun) {
   const auto count_runs = [this] {
     const FileDescriptor file = open_file(get_path("curlew-index/listing"), O_RDONLY).value();

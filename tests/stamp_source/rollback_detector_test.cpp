@@ -8,6 +8,8 @@
 namespace curlew {
 namespace {
 
+SteadyTime get_steady_time(int second) { return SteadyTime{std::chrono::seconds{second}}; }
+
 /// A host's listing, with the ground truth of its descent.
 struct ModelListing {
   StampIndex index;
@@ -131,13 +133,65 @@ TEST(RollbackDetectorTest, RejectsExactlyTheIndexesThatLostAnObservedListingOrWe
 }
 
 TEST(RollbackDetectorTest, AcceptsAnOlderListingThatWasRequestedEarlier) {
-  const auto get_time = [](int second) { return SteadyTime{std::chrono::seconds{second}}; };
   const StampIndex older{.version = {1}, .sequence_number = 5};
   RollbackDetector detector;
-  detector.add_observations({.listings = {{1, 0, 9}, {2, 0, 1}}}, get_time(2));
-  EXPECT_TRUE(detector.check_listing(older, get_time(1), get_time(3)));
+  detector.add_observations({.listings = {{1, 0, 9}, {2, 0, 1}}}, get_steady_time(2));
+  EXPECT_TRUE(detector.check_listing(older, get_steady_time(1), get_steady_time(3)));
   EXPECT_TRUE(detector.get_observations().rejected_index_ids.empty());
-  EXPECT_FALSE(detector.check_listing(older, get_time(4), get_time(5)));
+  EXPECT_FALSE(detector.check_listing(older, get_steady_time(4), get_steady_time(5)));
+}
+
+/// Checks a listing of the index 1, whose only run is 7.
+bool check_sequence_number(RollbackDetector& detector, std::uint64_t sequence_number, int second) {
+  const StampIndex listing{.version = {1}, .sequence_number = sequence_number, .runs = {{7, 1}}};
+  return detector.check_listing(listing, get_steady_time(second), get_steady_time(second))
+      .has_value();
+}
+
+TEST(RollbackDetectorTest, StaleListingIsRefusedWithoutRejectingItsIndex) {
+  RollbackDetector detector;
+  detector.add_observations({.listings = {{1, 7, 20}}}, get_steady_time(1));
+  EXPECT_FALSE(check_sequence_number(detector, 10, 2));
+  EXPECT_FALSE(check_sequence_number(detector, 10, 3));
+  // The cache has since read this listing, and a peer a later one.
+  detector.add_observations({.listings = {{1, 7, 30}}}, get_steady_time(4));
+  EXPECT_FALSE(check_sequence_number(detector, 25, 5));
+  EXPECT_TRUE(check_sequence_number(detector, 31, 6));
+}
+
+// After a snapshot that includes the memory, the publisher may continue its run.
+TEST(RollbackDetectorTest, RejectsAnIndexThatAdvancesBelowAnObservedListing) {
+  RollbackDetector detector;
+  EXPECT_TRUE(check_sequence_number(detector, 20, 1));
+  EXPECT_FALSE(check_sequence_number(detector, 10, 2));
+  EXPECT_FALSE(check_sequence_number(detector, 11, 3));
+  EXPECT_FALSE(check_sequence_number(detector, 30, 4));
+}
+
+TEST(RollbackDetectorTest, ListingsFromAPeerDoNotEvictTheObservationOfAnotherRun) {
+  RollbackDetector detector;
+  detector.add_observations({.listings = {{1, 6, 20}}}, get_steady_time(1));
+  for (std::uint64_t sequence_number = 10; sequence_number < 100; ++sequence_number) {
+    detector.add_observations({.listings = {{1, 7, sequence_number}}}, get_steady_time(2));
+  }
+  EXPECT_LE(detector.get_observations().listings.size(), 16U);
+  EXPECT_FALSE(check_sequence_number(detector, 100, 3));
+}
+
+TEST(RollbackDetectorTest, OutdatedPeerDoesNotEvictARecentRejection) {
+  SourceObservations outdated;
+  SourceObservations current;
+  for (std::uint64_t index_id = 100; index_id < 116; ++index_id) {
+    outdated.rejected_index_ids.push_back(index_id);
+    current.rejected_index_ids.push_back(index_id == 115 ? 1 : index_id + 1);
+  }
+  for (const auto& order : {std::array{current, outdated}, std::array{outdated, current}}) {
+    RollbackDetector detector;
+    for (const SourceObservations& observations : order) {
+      detector.add_observations(observations, get_steady_time(1));
+    }
+    EXPECT_FALSE(check_sequence_number(detector, 1, 2));
+  }
 }
 
 }  // namespace

@@ -242,6 +242,47 @@ def test_host_with_an_empty_disk_leaves_a_gap_that_the_reader_reports(
     assert {tuple(manifest["gap_sources"]) for manifest in manifests} == {(), ("host2",)}
 
 
+def test_rollback_of_a_host_that_was_unreachable_is_logged_with_its_remedy(
+    cluster: StreamCluster,
+) -> None:
+    directory, snapshot = cluster.directory / "hosts/host2", cluster.directory / "snapshot"
+    log_path = cluster.directory / "merger0.log"
+    cluster.kill_merger(0)
+    with log_path.open("w") as log:
+        cluster.start_merger(0, stderr=log)
+    cluster.wait_for_slices(SLICE_NS)
+    with pause_processes([cluster.publishers["host2"].pid]):
+        snapshot.hardlink_to(directory / "curlew-index/listing")  # This preserves the inode.
+    cluster.wait_for_slices(2 * SECOND_NS)
+    cluster.stop_server("host2")
+    stop_process(cluster.publishers["host2"])
+    wait_until(lambda: "source host2: " in log_path.read_text(), "the outage's message")
+    snapshot.replace(directory / "curlew-index/listing")
+    cluster.start_publisher("host2")
+    cluster.start_server("host2")
+    wait_until(lambda: "delete curlew-index" in log_path.read_text(), "the rollback's message")
+    stop_process(cluster.publishers["host2"])
+    shutil.rmtree(directory / "curlew-index")
+    cluster.start_publisher("host2")  # With --since, because no stamp file was rolled back.
+    end_ns = cluster.close_writers()
+    cluster.wait_for_output(end_ns, cluster.merge_files())
+    assert log_path.read_text().count("delete curlew-index") == 1
+
+
+def test_stale_listing_delays_a_host_only_while_it_is_served(cluster: StreamCluster) -> None:
+    listing = cluster.directory / "hosts/host2/curlew-index/listing"
+    cached = cluster.directory / "cached"
+    cluster.wait_for_slices(SLICE_NS)
+    cached.write_bytes(listing.read_bytes())
+    cluster.wait_for_slices(2 * SECOND_NS)
+    with pause_processes([cluster.publishers["host2"].pid]):
+        cached.replace(listing)
+        manifests = cluster.read_manifests(get_slice_start(time.time_ns()) + SECOND_NS, "--sealed")
+        assert "host2" in manifests[-1]["missing_sources"]
+    end_ns = cluster.close_writers()
+    cluster.wait_for_output(end_ns, cluster.merge_files())
+
+
 def test_damage_at_a_source_or_a_merger_loses_no_event(cluster: StreamCluster) -> None:
     cluster.wait_for_slices(SECOND_NS)
     end_ns = cluster.close_writers()
