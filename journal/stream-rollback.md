@@ -32,7 +32,26 @@ A merger records the predecessor of each listing that it reads, because a power 
 `RollbackDetectorTest` runs 3,000 random histories of snapshots, power losses, new indexes, restarts and exchanges against the true descent of each listing.
 It requires both that every observed rollback is rejected and that nothing else is. A system test restarts real mergers, one with an empty disk.
 
+## The check by a second author
+
+It ran real publishers, servers and mergers through crash loops, power losses, replaced indexes, old merger disks, damaged observations and an upgrade from version 1. None of those rejected an
+honest host. These failed, and each has a regression test.
+
+| Fault | Fix |
+| --- | --- |
+| A merger logged only the first problem of an outage. A host is down before its rollback, so the remedy was not logged. | A permanent error is logged after any other. |
+| One stale listing, as from a cache, rejected an honest index on all mergers for good. | An older listing is a temporary failure. The index is rejected once it advances while it is still older, or its runs differ. |
+| A peer's observations of one run evicted that of another run, which proved a rollback. | Redundant observations are evicted first. |
+| A peer's outdated list of 16 rejected indexes replaced the current list. | An imported list evicts at most one identifier. |
+| A host that lagged by more than the retention deferred the others' revisions until their slices had expired. | Only a lag of under half of the retention defers them. |
+
+The runs alone would not do for an older listing, because a publisher that is restored with its memory can continue its run. Several independent caches for one
+source can still look like a host that advances.
+
 ## What remains
 
 If no merger read the host between the snapshot and the rollback, every byte that exists afterwards is the same as after a power loss. No design can tell
 the two apart, short of the gap for every reboot. The manual therefore still asks for `curlew-index` to be deleted after a rollback.
+
+A listing names only 32 runs. If more begin between the rollback and the next contact, the observed run cannot be compared. The listing is then accepted,
+because an honest host in a crash loop looks the same. `SnapshotTest` asserts both limits.
