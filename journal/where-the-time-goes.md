@@ -73,3 +73,11 @@ The last two miss the target of two points. The live hosts sent 3.21 requests a 
   the entries of `ppoll` and `clock_gettime` lead it, which suggests cold caches and page tables. With the emulators and servers, an exchange takes 218 us against 60.
 - **Stolen cores.** A shard cannot move a running daemon, so a machine that loses 40% of its cores for a minute makes the run invalid at a mean load of 80%. Weights from the warmup did not predict which would.
 - **The read of the score.** Each shard reads every batch with its own query, and decodes it into dense arrays. One query for each shard, decoded in place, should reach about 10 s. It was not built.
+
+## The third question for a cluster
+
+After the changes below, a shard of 500 hosts takes 2.9 of 8 cores on one machine, and one of 1,000 about 3.8. The second run's worst machines had 61 to 73% of their cores stolen for 20 s at a time,
+which leaves 2.2 to 3.1 cores. On one machine with about that much left, 1,000 hosts were still invalid. So 320 cores are predicted to fail again, and 640 are the smallest size that should hold.
+
+Is the run of 40,000 valid on 80 machines of 8 cores, with shares within two points of `simulate`? Does the power loss of one of three stores lose an acknowledged batch?
+How long do 80 shards take to read the score at once?
