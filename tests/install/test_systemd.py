@@ -5,6 +5,7 @@ import csv
 import json
 import shutil
 import subprocess
+import time
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
@@ -159,6 +160,9 @@ def check_stream(container: Container) -> None:
     container.write_file("/etc/curlew/stream-sources", "host1 /var/lib/curlew-stamps\n")
     container.run_shell("systemctl enable --now curlew-publish")
     wait_until(container.get_path("/var/lib/curlew-stamps/curlew-index/listing").exists, "an index")
+    # The stream begins with the slice in which the merger starts, which the index must cover.
+    second = int(time.time() + 0.1)
+    wait_until(lambda: time.time() > second + 1.1, "a slice that began after the index")
     container.run_shell("systemctl enable --now curlew-stream")
     wait_until(container.get_path("/var/lib/curlew-stream/status").exists, "the merger")
     prefix = "setpriv --reuid nobody --regid nogroup --groups curlew-stamps"
