@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Usage: check-stream.sh [--seed N] [--duration SECONDS] [--plant]
-# Checks the live stream from outside, under faults. See docs/reference/checking.md.
+# Usage: check-stream.sh [--seed N] [--duration SECONDS] [OPTION...]
+# Checks the live stream from outside, under faults. See --help and docs/reference/checking.md.
 # With CURLEW_BUILD_DIRECTORY set, it uses that build and neither installs nor builds.
 set -euo pipefail
 cd "$(dirname "$0")/.."

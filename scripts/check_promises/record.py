@@ -1,6 +1,7 @@
 """The record of a run: the workload writes it, and the checks read nothing else."""
 
 import bisect
+import contextlib
 import json
 import math
 import os
@@ -82,9 +83,12 @@ def write_claims(path: Path, claims: list[Claim]) -> None:
 class Window(NamedTuple):
     """Half a second of one probe's reads. probe/main.cpp selects the extreme answers."""
 
+    start_ns: int
+    end_ns: int
     read_count: int
     answer_count: int
     leaked_number_count: int
+    compensated_count: int  # Of the answers of read(), which are about 1 in 50.
     extremes: list[Answer]
 
 
@@ -108,6 +112,14 @@ class Recorder:
 
     def add_fault(self, subject: str, fault: str) -> None:
         self.add_event("fault", subject, fault=fault)
+
+    @contextlib.contextmanager
+    def record_fault_period(self, subject: str, fault: str, process: str) -> Iterator[None]:
+        """The fault must be in effect from before the context's start until after its end."""
+        start_ns = read_true_ns()
+        yield
+        fields = {"start_ns": start_ns, "end_ns": read_true_ns(), "process": process}
+        self.add_event("fault_period", subject, fault=fault, **fields)
 
     def make_host_path(self, host: str, extension: str) -> Path:
         return self.directory / f"{host}.{time.time_ns()}.{extension}"
@@ -141,6 +153,9 @@ class Record:
 
     def get_hosts(self) -> dict[str, Event]:
         return {event["subject"]: event for event in self.find_events("host")}
+
+    def has_role(self, role: str) -> bool:
+        return any(event["role"] == role for event in self.find_events("role_start"))
 
     def get_answers(self, host: str) -> list[Answer]:
         return sort_answers(self.windows[host])
@@ -182,9 +197,11 @@ def _parse_event(value: Any) -> Event:
 
 
 def _parse_window(value: Any) -> Window:
-    read_count, answer_count, leaked_number_count, *extremes = value
+    start_ns, end_ns, read_count, answer_count, leaked_count, compensated_count, *extremes = value
     answers = dict.fromkeys(Answer(*row) for row in extremes)  # One can be several extremes.
-    return Window(read_count, answer_count, leaked_number_count, list(answers))
+    return Window(
+        start_ns, end_ns, read_count, answer_count, leaked_count, compensated_count, list(answers)
+    )
 
 
 def _parse_claim(value: Any) -> tuple[int, Claim]:

@@ -7,14 +7,23 @@ import signal
 import sys
 import tempfile
 import time
+from collections import Counter
 from pathlib import Path
+
+from fault_pairs import Pair, count_pairs, format_pairs
 
 from check_stream.faults import FaultInjector
 from check_stream.fleet import Fleet
 from check_stream.plants import check_plants
 from check_stream.rules import FINAL_RULES, check_record
+from check_stream.schedule import Schedule, list_required_pairs
 
 RECOVERY_TIMEOUT = 120
+ROUTE_FLOORS: dict[str, bool | str] = {
+    "false": False,
+    "true": True,
+    "quiet_direction": "quiet_direction",
+}
 
 
 def wait_for_recovery(fleet: Fleet) -> list[tuple[str, str]]:
@@ -32,10 +41,37 @@ def wait_for_recovery(fleet: Fleet) -> list[tuple[str, str]]:
         time.sleep(1)
 
 
-def run_check(fleet: Fleet, duration: float, plants_violations: bool) -> bool:
+def report_workload(injector: FaultInjector, required_pairs: list[Pair]) -> list[str]:
+    """Prints what the run exercised, and returns what it should have exercised too."""
+    record = injector.fleet.record
+    revisions = [revision.description for run in record.readers for revision in run.revisions]
+    counts = {
+        "events": len(record.batch_events),
+        "certain": (record.batch_events["uncertain"] == 0).sum(),
+        "unsynchronized": (record.batch_events["synchronized"] == 0).sum(),
+        "route_compensated": record.appends["route_compensated"].sum(),
+        "revisions": sum(revision["replaces_earlier"] for revision in revisions),
+        "deleted files": injector.deletion_count,
+        "mergers": len(injector.fleet.mergers),
+    }
+    pair_counts = count_pairs(injector.periods)
+    print(f"faults: {dict(sorted(Counter(period.fault for period in injector.periods).items()))}")
+    print(format_pairs(pair_counts, required_pairs))
+    print(", ".join(f"{name}: {count}" for name, count in counts.items()))
+    required_counts = ["events", "certain"]
+    if required_pairs:
+        required_counts += ["revisions", "deleted files"]
+    return [
+        *(name for name in required_counts if not counts[name]),
+        *(f"the pair {pair}" for pair in required_pairs if pair not in pair_counts),
+    ]
+
+
+def run_check(fleet: Fleet, options: argparse.Namespace) -> bool:
     fleet.start_all()
     injector = FaultInjector(fleet)
-    injector.run_faults(duration)
+    required_pairs = list_required_pairs(bool(fleet.record.lost_host)) if options.pairs else []
+    Schedule(injector).run_faults(required_pairs, options.duration)
     for name in fleet.writer_names:
         fleet.close_writer(name)
     fleet.record_writers()
@@ -47,34 +83,37 @@ def run_check(fleet: Fleet, duration: float, plants_violations: bool) -> bool:
         fleet.start_process("reader.complete")
         violations = wait_for_recovery(fleet)
     record = fleet.record
-    revisions = [revision for run in record.readers for revision in run.revisions]
-    print(
-        f"mergers: {len(fleet.mergers)}, events: {len(record.batch_events)}, "
-        f"unsynchronized: {(~record.batch_events['synchronized']).sum()}, "
-        f"revisions: {sum(revision.description['replaces_earlier'] for revision in revisions)}, "
-        f"memory: {record.max_memory_mib:.0f} MiB, "
-        f"recovery: {time.monotonic() - start_time:.0f} s, faults: {dict(injector.counts)}"
-    )
+    recovery_s = time.monotonic() - start_time
+    omissions = report_workload(injector, required_pairs)
+    print(f"memory: {record.max_memory_mib:.0f} MiB, recovery: {recovery_s:.0f} s")
+    for omission in omissions:
+        print(f"MISSING {omission}")
     for rule, details in violations[:30]:
         print(f"VIOLATION of {rule}: {details}")
-    plants = list(check_plants(record)) if plants_violations and not violations else []
+    plants = list(check_plants(record)) if options.plant and not violations else []
     for rule, is_caught in plants:
         print(f"planted violation of {rule}: {'caught' if is_caught else 'MISSED'}")
-    return not violations and all(is_caught for _, is_caught in plants)
+    return not violations and not omissions and all(is_caught for _, is_caught in plants)
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seed", type=int, default=random.SystemRandom().randrange(10**6))
-    parser.add_argument("--duration", type=float, default=60, help="seconds of faults")
-    parser.add_argument("--plant", action="store_true", help="also check planted violations")
+    parser.add_argument("--duration", type=float, default=60, help="seconds of random faults")
+    parser.add_argument("--pairs", action="store_true", help="first apply every pair of faults")
+    parser.add_argument("--route-floors", choices=ROUTE_FLOORS, default="false")
+    variants = parser.add_mutually_exclusive_group()
+    variants.add_argument("--host-disk", action="store_true", help="let one host lose its disk")
+    variants.add_argument("--plant", action="store_true", help="also check planted violations")
     options = parser.parse_args()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     directory = Path(tempfile.mkdtemp(prefix="curlew-stream-"))
     print(f"Seed {options.seed}. The files stay in {directory} if the check fails.", flush=True)
     generator = random.Random(options.seed)
-    with Fleet(directory, generator, generator.random() < 0.3 and not options.plant) as fleet:
-        has_passed = run_check(fleet, options.duration, options.plant)
+    with Fleet(
+        directory, generator, options.host_disk, ROUTE_FLOORS[options.route_floors]
+    ) as fleet:
+        has_passed = run_check(fleet, options)
     if has_passed:
         shutil.rmtree(directory)
     print("The stream kept its promises." if has_passed else "The check failed.")

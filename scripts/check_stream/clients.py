@@ -47,13 +47,16 @@ def run_writer(
                     draw_packet_time(generator, now_ns, start_ns, rate) for _ in batch
                 ]
             os.pwrite(log, batch.tobytes(), log_offset)
+            true_times_ns = [time.time_ns()]
             for event_id, time_ns, *_ in batch.tolist():
                 if time_ns == NO_TIME:
                     writer.append_event(clock, event_id)
                 else:
                     stamp = curlew.Stamp(time_ns, time_ns - 20_000, time_ns + 25_000)
                     writer.append_stamp(stamp, event_id)
-            batch["append_time_ns"] = time.time_ns()
+                true_times_ns.append(time.time_ns())
+            batch["start_time_ns"], batch["append_time_ns"] = true_times_ns[:-1], true_times_ns[1:]
+            batch["route_compensated"] = clock.read().route_compensated
             writer.flush()
             log_offset += os.pwrite(log, batch.tobytes(), log_offset)
 

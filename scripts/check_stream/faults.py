@@ -1,156 +1,176 @@
-"""Random faults, of which several overlap, and the deletion of files that the manual permits."""
+"""The faults of a fleet, and the deletion of files that the manual permits."""
 
-import collections
-import concurrent.futures
 import contextlib
 import random
 import resource
 import shutil
 import threading
 import time
+from collections.abc import Iterator
 from pathlib import Path
 
+from fault_pairs import FaultPeriod
 from programs import pause_processes, run_program, wait_until
 
-from check_stream.fleet import HOST_RATES, SERIES, Fleet
+from check_stream.fleet import DAEMONS, HOST_RATES, SERIES, Fleet
 
-CONCURRENT_FAULT_COUNT = 2
+
+def get_component(name: str) -> str:
+    """Returns what the process `name` is a part of. A "source" is a host's publisher or nginx."""
+    node, role = name.split(".")
+    if node in HOST_RATES:
+        return "writer" if role in SERIES else "source"
+    return node.rstrip("0123456789")
 
 
 class FaultInjector:
-    """Only merger 0 loses its disk, because two lost disks may lose a deleted file's events."""
-
     def __init__(self, fleet: Fleet) -> None:
         self.fleet = fleet
-        self.node_locks: dict[str, threading.Lock] = {
-            node: threading.Lock() for node in [*fleet.addresses, "reader"]
-        }
         self.deletion_lock = threading.Lock()
-        self.counts: collections.Counter[str] = collections.Counter()
-        self.log_path = fleet.directory / "logs/faults.log"
+        self.deletion_count = 0
+        self.periods: list[FaultPeriod] = []
 
-    def log_fault(self, kind: str, details: object) -> None:
-        self.counts[kind] += 1
-        with self.log_path.open("a") as log:
+    def log_event(self, kind: str, details: object) -> None:
+        with (self.fleet.directory / "logs/faults.log").open("a") as log:
             print(f"{time.time():.3f} {kind} {details}", file=log)
 
-    def run_faults(self, duration: float) -> None:
-        deadline = time.monotonic() + duration
-        seeds = [self.fleet.generator.random() for _ in range(CONCURRENT_FAULT_COUNT)]
-
-        def inject_faults(generator: random.Random) -> None:
-            while time.monotonic() < deadline:
-                node = generator.choice([*self.node_locks, *self.fleet.mergers])
-                with self.node_locks[node]:
-                    self.inject_fault(node, generator)
-                time.sleep(generator.uniform(0, 0.7))
-
-        def delete_files() -> None:
-            while time.monotonic() < deadline:
-                for host in HOST_RATES:
-                    self.delete_merged_files(host)
-                time.sleep(1)
-
-        with concurrent.futures.ThreadPoolExecutor() as executor:
-            tasks = [executor.submit(inject_faults, random.Random(seed)) for seed in seeds]
-            tasks.append(executor.submit(delete_files))
-            while concurrent.futures.wait(tasks, timeout=0.1).not_done:
-                self.fleet.record_manifests()
-            for task in tasks:
-                task.result()
-
-    def inject_fault(self, node: str, generator: random.Random) -> None:
-        fleet = self.fleet
-        names = [name for name in fleet.process_names if name.startswith(node + ".")]
-        kinds = ["kill", "pause", "cut"]
-        kinds += ["empty_disk", "old_disk"] if node == fleet.mergers[0] else []
-        kinds += ["replace_writer"] if node in HOST_RATES else []
-        kinds += ["write_error"] if node in fleet.mergers else []
-        kinds += (
-            ["host_disk"] * 4
-            if node == fleet.record.lost_host and not fleet.record.disk_loss_ns
-            else []
-        )
-        kind = generator.choice(kinds)
-        if not kind.endswith("_disk"):
-            names = generator.sample(names, generator.randint(1, len(names)))
-        duration = generator.choice([0.1, 1, 2.5, 5]) * generator.uniform(0.7, 1.3)
-        links = [link for link in fleet.network.urls if node in link]
-        links = generator.sample(links, generator.choice([len(links), len(links) // 2 + 1]))
-        self.log_fault(kind, f"{duration:.1f} s {links if kind == 'cut' else names}")
-        if kind == "cut":
-            fleet.network.cut_links += links
-            time.sleep(duration)
-            for link in links:
-                fleet.network.cut_links.remove(link)
+    @contextlib.contextmanager
+    def apply_fault(
+        self, node: str, kind: str, names: list[str], generator: random.Random
+    ) -> Iterator[None]:
+        """`names` are the processes to kill or pause. Other kinds choose their own."""
+        if kind == "cut-off":
+            context = self.cut_links(node, generator)
         elif kind == "pause":
-            with pause_processes([-fleet.processes[name][0].pid for name in names]):
-                time.sleep(duration)
-        elif kind == "write_error":
-            # As on a full disk, a write of a slice ends partway.
-            process, stack = fleet.processes.pop(name := f"{node}.stream")
-            with stack:
-                resource.prlimit(process.pid, resource.RLIMIT_FSIZE, (8192, 8192))
-                time.sleep(duration)
-            fleet.start_process(name)
-        elif kind == "replace_writer":
-            with pause_processes([fleet.processes[f"{node}.publisher"][0].pid]):
-                fleet.close_writer(name := f"{node}.{generator.choice(SERIES)}")
-                fleet.start_process(name)
-                time.sleep(duration)
+            context = pause_processes([-self.fleet.processes[name][0].pid for name in names])
+        elif kind == "write error":
+            context = self.fail_writes(node)
+        elif kind == "replacement":
+            context = self.replace_writer(node, generator.choice(SERIES))
+        elif kind == "kill":
+            context = self.stop_processes(node, kind, names)
         else:
-            for name in names:
-                fleet.kill_process(name)
-            if kind == "host_disk":
-                self.replace_host_disk(node)
-            elif kind != "kill":
-                self.replace_merger_disk(node, kind == "old_disk")
-            time.sleep(duration)
-            for name in names:
-                fleet.start_process(name)
-            if kind == "host_disk":
-                wait_until((fleet.directory / node / "curlew-index/listing").exists, "a new index")
-                fleet.record.disk_loss_ns = time.time_ns()
-            elif f"{node}.stream" in names and node == fleet.mergers[0]:
-                self.save_merger_disk(node)
+            context = self.stop_processes(node, kind, self.fleet.list_processes(node))
+        if kind not in ("kill", "pause"):
+            names = self.fleet.list_processes(node)[-1:]
+        self.log_event(kind, names)
+        with context:
+            start_s = time.monotonic()
+            yield
+            self.periods += [
+                FaultPeriod(f"{component} {kind}", node, start_s, time.monotonic())
+                for component in set(map(get_component, names))
+            ]
+        self.log_event(f"end of {kind}", names)
 
-    def replace_host_disk(self, host: str) -> None:
-        """Keeps the number of the next file, so that the batch merge gets distinct names."""
-        directory, lost_directory = (
-            self.fleet.directory / host,
-            self.fleet.directory / "lost" / host,
-        )
-        with self.deletion_lock:
-            lost_directory.mkdir(parents=True)
-            for path in set(directory.iterdir()) - set(directory.glob(".*.next")):
-                path.rename(lost_directory / path.name)
+    @contextlib.contextmanager
+    def cut_links(self, node: str, generator: random.Random) -> Iterator[None]:
+        if node in DAEMONS:
+            self.fleet.time_networks[node].conditions.is_cut = True
+            yield
+            self.fleet.time_networks[node].conditions.is_cut = False
+            return
+        network = self.fleet.network
+        links = [link for link in network.urls if node in link]
+        links = generator.sample(links, generator.choice([len(links), len(links) // 2 + 1]))
+        self.log_event("links", links)
+        network.cut_links += links
+        yield
+        for link in links:
+            network.cut_links.remove(link)
 
-    def save_merger_disk(self, merger: str) -> None:
-        backup = self.fleet.directory / "backup"
-        if not backup.exists():
-            with pause_processes([self.fleet.processes[f"{merger}.stream"][0].pid]):
-                time.sleep(0.2)  # The signal is asynchronous.
-                shutil.copytree(self.fleet.directory / merger, backup)
-
-    def replace_merger_disk(self, merger: str, restores_backup: bool) -> None:
-        fleet = self.fleet
-        with fleet.disk_lock:
-            fleet.disk_names[merger] += "'"
-            shutil.rmtree(fleet.directory / merger)
-            (fleet.directory / merger).mkdir()
-            if restores_backup and (fleet.directory / "backup").exists():
-                shutil.copytree(
-                    fleet.directory / "backup", fleet.directory / merger, dirs_exist_ok=True
+    @contextlib.contextmanager
+    def fail_writes(self, merger: str) -> Iterator[None]:
+        """As on a full disk, a write of a slice ends partway."""
+        process, stack = self.fleet.processes.pop(name := f"{merger}.stream")
+        with stack:
+            resource.prlimit(process.pid, resource.RLIMIT_FSIZE, (8192, 8192))
+            yield
+            if process.poll() not in (None, 1):
+                self.fleet.record.unexpected_exits.append(
+                    f"{name} exited with code {process.returncode} after a write error"
                 )
+        self.fleet.start_process(name)
+
+    @contextlib.contextmanager
+    def replace_writer(self, host: str, series: str) -> Iterator[None]:
+        with pause_processes([self.fleet.processes[f"{host}.publisher"][0].pid]):
+            self.fleet.close_writer(f"{host}.{series}")
+            self.fleet.start_process(f"{host}.{series}")
+            yield
+
+    @contextlib.contextmanager
+    def stop_processes(self, node: str, kind: str, names: list[str]) -> Iterator[None]:
+        """`kind` is "kill", "old disk" or "empty disk"."""
+        fleet = self.fleet
+        for name in names:
+            fleet.kill_process(name)
+        if kind != "kill":
+            self.replace_disk(node, kind == "old disk")
+        yield
+        listing_path = fleet.directory / node / "curlew-index/listing"
+        old_listing = listing_path.read_bytes() if listing_path.exists() else b""
+        for name in names:
+            fleet.start_process(name)
+        if kind != "kill" and node in HOST_RATES:
+            wait_until(
+                lambda: listing_path.exists() and listing_path.read_bytes() != old_listing,
+                "a new index",
+            )
+            fleet.record.disk_loss_ns = time.time_ns()
+
+    def back_up_disk(self, node: str) -> None:
+        """A later "old disk" restores this copy."""
+        process_ids = [
+            self.fleet.processes[name][0].pid for name in self.fleet.list_processes(node)
+        ]
+        with self.deletion_lock, pause_processes(process_ids):
+            time.sleep(0.2)  # The signal is asynchronous.
+            shutil.copytree(
+                self.fleet.get_disk_path(node),
+                self.fleet.directory / "backup" / node,
+                ignore=shutil.ignore_patterns(".*.next"),
+            )
+
+    def replace_disk(self, node: str, restores_backup: bool) -> None:
+        fleet = self.fleet
+        directory = fleet.get_disk_path(node)
+        with self.deletion_lock, fleet.disk_lock:
+            if node in HOST_RATES:
+                # The number of the next file stays, so that the batch merge gets distinct names.
+                lost_directory = fleet.directory / "lost" / str(next(fleet.serial_numbers)) / node
+                lost_directory.mkdir(parents=True)
+                for path in set(directory.iterdir()) - set(directory.glob(".*.next")):
+                    path.rename(lost_directory / path.name)
+                for name in fleet.restored_names:
+                    (lost_directory / name).unlink(missing_ok=True)
+                paths = fleet.directory.glob(f"backup/{node}/*.stamps") if restores_backup else []
+                fleet.restored_names = {path.name for path in paths}
+            else:
+                if node in fleet.mergers:
+                    fleet.disk_names[node] += "'"
+                shutil.rmtree(directory)
+                directory.mkdir()
+            if restores_backup:
+                shutil.copytree(fleet.directory / "backup" / node, directory, dirs_exist_ok=True)
 
     def delete_merged_files(self, host: str) -> None:
         archive = self.fleet.directory / "archive" / host
         archive.mkdir(parents=True, exist_ok=True)
+        disk_count = len(list(self.fleet.directory.glob("lost/*")))
         result = run_program(
             *("curlewctl", "list-merged", self.fleet.directory / host, "--source", host),
             *self.fleet.list_merger_options("reader"),
         )
-        for path in map(Path, result.stdout.splitlines()):
-            with self.deletion_lock, contextlib.suppress(FileNotFoundError):
-                path.rename(archive / path.name)
-                self.log_fault("delete_file", path)
+        with self.deletion_lock:
+            if disk_count != len(list(self.fleet.directory.glob("lost/*"))):
+                return
+            for path in map(Path, result.stdout.splitlines()):
+                if not path.exists():
+                    self.fleet.record.absent_listed_files.append(str(path))
+                elif host == self.fleet.record.lost_host and path.name in self.fleet.restored_names:
+                    path.unlink()  # The batch merge has its original.
+                else:
+                    path.rename(archive / path.name)
+                self.deletion_count += 1
+                self.log_event("deletion", path)

@@ -15,7 +15,10 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
-from curlew_daemon import Host, start_local_servers
+from check_promises.record import Recorder
+from check_promises.workload.configuration import Configuration, make_server_tables
+from check_promises.workload.private_network import HONEST_DELAY_US, PrivateNetwork
+from check_promises.workload.session import Session
 from programs import PROGRAM_DIRECTORY, Process, find_free_port, run_program, start_program
 from stream_servers import build_server_block, get_client_options, make_certificates, start_nginx
 
@@ -25,16 +28,27 @@ from check_stream.network import Network
 # Events a second of each of a host's two writers. The last host is in a detour.
 HOST_RATES = {"host0": 5000, "host1": 500, "host2": 2, "host3": 0, "host4": 300}
 SERIES = ("packets", "reads")
+DAEMONS = ("daemon0", "daemon1")  # The last host has the second.
+LIAR_COUNT = 2
+# `route_floors` carries no bound through a detour that starts sooner.
+RATE_LEARNING_DURATION_S = 45
 MAX_MEMORY_MIB = 64
 
 
 class Fleet(contextlib.ExitStack):
     """A process is named NODE.ROLE, such as host0.publisher or merger1.nginx."""
 
-    def __init__(self, directory: Path, generator: random.Random, loses_host_disk: bool) -> None:
+    def __init__(
+        self,
+        directory: Path,
+        generator: random.Random,
+        loses_host_disk: bool,
+        route_floors: bool | str,
+    ) -> None:
         super().__init__()
         self.directory = directory
         self.generator = generator
+        self.route_floors = route_floors
         self.mergers = [f"merger{index}" for index in range(generator.choice([2, 3, 3, 4]))]
         self.network = Network()
         self.certificates = directory / "certificates"
@@ -44,7 +58,8 @@ class Fleet(contextlib.ExitStack):
         self.disk_names = {merger: merger for merger in self.mergers}
         self.manifest_bytes: dict[tuple[str, int], bytes] = {}
         self.reader_runs: dict[str, record.ReaderRun] = {}
-        self.runtime_directories: dict[str, Path] = {}
+        self.time_networks: dict[str, PrivateNetwork] = {}
+        self.restored_names: set[str] = set()  # Of the stamp files that the lost host's disk got.
         # A stopped server's port must not be taken by another program.
         address = "127." + ".".join(str(random.SystemRandom().randrange(1, 255)) for _ in range(3))
         nodes = [*HOST_RATES, *self.mergers]
@@ -55,7 +70,7 @@ class Fleet(contextlib.ExitStack):
         self.record = record.Record(
             [f"{host}/{series}.stamps" for host in HOST_RATES for series in SERIES],
             time.time_ns() // record.SLICE_NS * record.SLICE_NS,
-            lost_host=generator.choice(list(HOST_RATES)) if loses_host_disk else "",
+            lost_host=generator.choice(list(HOST_RATES)[:-1]) if loses_host_disk else "",
         )
         self.writer_names = [f"{host}.{series}" for host in HOST_RATES for series in SERIES]
         self.reader_names = ["reader.complete", "reader.sealed"]
@@ -70,22 +85,50 @@ class Fleet(contextlib.ExitStack):
     def start_all(self) -> None:
         make_certificates(self.certificates)
         (self.directory / "logs").mkdir()
-        [server] = self.enter_context(start_local_servers(1))
-        relay = self.network.add_ntp_relay(int(server.split(":")[1]))
-        for address, hosts in ((server, list(HOST_RATES)[:-1]), (relay, list(HOST_RATES)[-1:])):
-            (daemon_directory := self.directory / f"daemon-{hosts[0]}").mkdir()
-            daemon = Host(daemon_directory, [address])
-            self.enter_context(daemon.start_daemon(stderr=subprocess.DEVNULL))
-            daemon.wait_for_sync()
-            self.runtime_directories |= dict.fromkeys(hosts, daemon.runtime_directory)
-        self.network.detour_delay = 0.005
+        self.callback(self.kill_processes)
+        self.start_daemons()
         for link in itertools.product([*self.mergers, "reader"], self.addresses):
             self.network.add_link(link, self.addresses[link[1]])
         for node in self.addresses:
             (self.directory / node).mkdir()
-        self.callback(self.kill_processes)
         for name in self.process_names:
             self.start_process(name)
+
+    def start_daemons(self) -> None:
+        """Each has its own four honest servers and two liars."""
+        recorder = Recorder(self.directory / "logs", "time")
+        session = Session(recorder, self.directory, 0, self.generator.getrandbits(31))
+        self.callback(session.wait_for_tasks)
+        for daemon in DAEMONS:
+            network = self.time_networks[daemon] = PrivateNetwork(session, daemon)
+            tables = make_server_tables(network.get_addresses(LIAR_COUNT))
+            for table in tables[LIAR_COUNT:]:
+                table["min_delay"] = f"{HONEST_DELAY_US - 20}us"
+            configuration = Configuration(tables, {"route_floors": self.route_floors})
+            (directory := self.directory / daemon).mkdir()
+            (directory / "curlewd.toml").write_text(configuration.format_toml())
+            self.start_process(f"{daemon}.curlewd")
+            run_program(
+                "curlewctl", "--runtime-dir", directory / "run", "wait-sync"
+            ).check_returncode()
+
+        def start_detour() -> None:
+            session.sleep(RATE_LEARNING_DURATION_S if self.route_floors else 0)
+            self.time_networks[DAEMONS[-1]].conditions.forward_detour_us = 3000
+
+        session.start_task("detour", start_detour, is_service=True)
+
+    def get_daemon(self, node: str) -> str | None:
+        return DAEMONS[node == list(HOST_RATES)[-1]] if node in HOST_RATES else None
+
+    def get_disk_path(self, node: str) -> Path:
+        return self.directory / node / ("state" if node in DAEMONS else "")
+
+    def list_processes(self, node: str) -> list[str]:
+        """Returns them in the order of their start."""
+        if node in DAEMONS:
+            return [f"{node}.curlewd"]
+        return [name for name in self.process_names if name.startswith(f"{node}.")]
 
     def list_merger_options(self, client: str) -> list[object]:
         urls = [self.network.urls[client, merger] for merger in self.mergers]
@@ -95,10 +138,16 @@ class Fleet(contextlib.ExitStack):
         start_ns = self.record.start_ns
         serial_number = next(self.serial_numbers)
         options: dict[str, Any]
-        if role == "publisher":
-            is_new_disk = any(self.directory.glob(f"lost/{node}"))
+        runtime_directory = self.directory / (self.get_daemon(node) or node) / "run"
+        if role == "curlewd":
             return [
-                *("curlewctl", "--runtime-dir", self.runtime_directories[node], "publish"),
+                *("curlewd", "--config", self.directory / node / "curlewd.toml"),
+                *("--state-dir", self.get_disk_path(node), "--runtime-dir", runtime_directory),
+            ]
+        if role == "publisher":
+            is_new_disk = any(self.directory.glob(f"lost/*/{node}"))
+            return [
+                *("curlewctl", "--runtime-dir", runtime_directory, "publish"),
                 *(self.directory / node, *([] if is_new_disk else ["--since=2020-01-01"])),
             ]
         if role == "stream":
@@ -113,7 +162,7 @@ class Fleet(contextlib.ExitStack):
         if role in SERIES:
             source_index = self.record.sources.index(f"{node}/{role}.stamps")
             options = {
-                "runtime_directory": self.runtime_directories[node],
+                "runtime_directory": runtime_directory,
                 "path": self.directory / node / f"{role}.stamps",
                 "log_path": self.directory / f"logs/{serial_number}.appends",
                 "first_id": source_index << record.SOURCE_SHIFT
@@ -221,6 +270,11 @@ class Fleet(contextlib.ExitStack):
         directory = self.directory / name
         for pattern in patterns:
             for path in self.directory.glob(f"{pattern}/*.stamps"):
+                if (
+                    path.parent == self.directory / self.record.lost_host
+                    and path.name in self.restored_names
+                ):
+                    continue  # Its original is lost or archived.
                 (directory / path.parent.name).mkdir(parents=True, exist_ok=True)
                 (directory / path.parent.name / path.name).hardlink_to(path)
         result = run_program(
@@ -241,9 +295,12 @@ class Fleet(contextlib.ExitStack):
             np.fromfile(path, record.APPEND_TYPE) for path in self.directory.glob("logs/*.appends")
         ]
         self.record.appends = np.sort(np.concatenate(logs), order="event_id")
-        self.record.batch_events = self.merge_files("batch", ["host?", "archive/*", "lost/*"])
-        if any(self.directory.glob("lost/*/*.stamps")):
-            self.record.lost_ids = self.merge_files("lost-batch", ["lost/*"])["event_id"]
+        self.record.batch_events = self.merge_files("batch", ["host?", "archive/*", "lost/*/*"])
+        if any(self.directory.glob("lost/*/*/*.stamps")):
+            self.record.lost_ids = self.merge_files("lost-batch", ["lost/*/*"])["event_id"]
+        if self.restored_names:
+            restored_ids = self.merge_files("restored-batch", ["backup/host?"])["event_id"]
+            self.record.lost_ids = np.setdiff1d(self.record.lost_ids, restored_ids)
 
     def record_readers(self) -> None:
         for path in self.directory.glob("logs/reader.*.log"):

@@ -1,4 +1,4 @@
-"""Proxies that cut off single links, and a relay that sends NTP requests on a detour."""
+"""Proxies that cut off single links."""
 
 import contextlib
 import select
@@ -20,7 +20,6 @@ class Network:
 
     def __init__(self) -> None:
         self.cut_links: list[Link] = []  # These accept connections, and forward nothing.
-        self.detour_delay = 0.0
         self.urls: dict[Link, str] = {}
 
     def add_link(self, link: Link, server_address: Address) -> None:
@@ -49,20 +48,3 @@ class Network:
     def wait_for_link(self, link: Link) -> None:
         while link in self.cut_links:
             time.sleep(0.05)
-
-    def add_ntp_relay(self, server_port: int) -> str:
-        """Returns the address of a relay whose requests are delayed by `detour_delay`."""
-        relay = socket.socket(type=socket.SOCK_DGRAM)
-        relay.bind(("127.0.0.1", 0))
-
-        def relay_requests() -> None:
-            while True:
-                request, client_address = relay.recvfrom(2048)
-                time.sleep(self.detour_delay)
-                with contextlib.suppress(OSError), socket.socket(type=socket.SOCK_DGRAM) as server:
-                    server.settimeout(1)
-                    server.sendto(request, ("127.0.0.1", server_port))
-                    relay.sendto(server.recv(2048), client_address)
-
-        start_thread(relay_requests)
-        return f"127.0.0.1:{relay.getsockname()[1]}"

@@ -16,6 +16,13 @@ def change_field(events: Array, name: str, mask: int) -> Array:
     return changed
 
 
+def clear_flags(events: Array) -> Array:
+    """Makes every synchronized event certain."""
+    changed = events.copy()
+    changed["uncertain"] = events["synchronized"] == 0
+    return changed
+
+
 def list_planted_records(record: Record) -> Iterator[tuple[str, Record]]:
     """Requires that the last reader has only the final revisions of the whole stream."""
     run = record.readers[-1]
@@ -57,6 +64,14 @@ def list_planted_records(record: Record) -> Iterator[tuple[str, Record]]:
     yield "copies", dataclasses.replace(record, manifests={})
     yield "confirmed", dataclasses.replace(record, batch_events=record.batch_events[::2])
     yield "appended", dataclasses.replace(record, appends=record.appends[::2])
+    yield "count", replace_slice(build_revision(events, event_count=0))
+    yield "uncertain", replace_slice(build_revision(clear_flags(events), **sealed), whole)
+    yield "order", dataclasses.replace(record, batch_events=record.batch_events[::-1])
+    yield "certain", dataclasses.replace(record, batch_events=clear_flags(record.batch_events))
+    late_appends = record.appends.copy()
+    late_appends["start_time_ns"] += 2_000_000
+    yield "true_time", dataclasses.replace(record, appends=late_appends)
+    yield "exit", dataclasses.replace(record, unexpected_exits=["merger0.stream exited"])
     yield "memory", dataclasses.replace(record, max_memory_mib=1000)
 
 

@@ -15,8 +15,17 @@ Array = np.ndarray[Any, Any]
 
 SLICE_NS = 500_000_000
 NO_TIME = -(2**63)
-# `append_time_ns` follows the append, and is 0 unless flush() has confirmed the event.
-APPEND_TYPE = np.dtype([("event_id", "<u8"), ("time_ns", "<i8"), ("append_time_ns", "<i8")])
+# True time was `start_time_ns` before the append and `append_time_ns` after it. Both are 0 unless
+# flush() has confirmed the event.
+APPEND_TYPE = np.dtype(
+    [
+        ("event_id", "<u8"),
+        ("time_ns", "<i8"),
+        ("start_time_ns", "<i8"),
+        ("append_time_ns", "<i8"),
+        ("route_compensated", "?"),  # As the clock was after the event's batch.
+    ]
+)
 # An event identifier is the source's index, the writer's serial number and a sequence number.
 SOURCE_SHIFT, WRITER_SHIFT = 48, 32
 
@@ -65,6 +74,7 @@ class Record:
     manifests: dict[tuple[str, int], list[Manifest | None]] = dataclasses.field(
         default_factory=dict
     )
+    absent_listed_files: list[str] = dataclasses.field(default_factory=list)
     max_memory_mib: float = 0
     unexpected_exits: list[str] = dataclasses.field(default_factory=list)
 

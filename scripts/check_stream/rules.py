@@ -46,6 +46,50 @@ def check_batch_merge(record: Record) -> Violations:
     is_wrong |= (times_ns < record.start_ns) | (times_ns >= record.end_ns)
     if is_wrong.any():
         yield "appended", f"no writer appended {events[is_wrong][:3]}"
+    if (np.diff(times_ns) < 0).any():
+        yield "order", "the batch merge is not ordered by time"
+    if len(np.unique(events["event_id"])) != len(events):
+        yield "duplicate", "an event appears twice in the batch merge"
+    yield from check_true_times(events, appends)
+    is_synchronized = events["synchronized"].astype(bool)
+    if not events["uncertain"][~is_synchronized].all():
+        yield "certain", "an unsynchronized event is certain"
+    yield from check_certain_events(events[is_synchronized], appends[is_synchronized])
+
+
+def is_confirmed_read(appends: Array) -> Array:
+    is_read: Array = (appends["time_ns"] == NO_TIME) & (appends["append_time_ns"] != 0)
+    return is_read
+
+
+def check_true_times(events: Array, appends: Array) -> Violations:
+    """The interval of each read, as served or wide, holds true time."""
+    earliest_ns, latest_ns = (
+        np.where(events["synchronized"], events[name], events[f"wide_{name}"])
+        for name in ("earliest_ns", "latest_ns")
+    )
+    is_wrong = (earliest_ns > appends["append_time_ns"]) | (latest_ns < appends["start_time_ns"])
+    is_wrong &= is_confirmed_read(appends) & (earliest_ns != NO_TIME)
+    if is_wrong.any():
+        yield "true_time", f"{events[is_wrong][0]} was appended at {appends[is_wrong][0]}"
+
+
+def check_certain_events(events: Array, appends: Array) -> Violations:
+    """A certain event is in true order with all others. A packet is anywhere in its interval."""
+    is_packet, is_read = appends["time_ns"] != NO_TIME, is_confirmed_read(appends)
+    is_any = np.ones_like(is_packet)
+    is_wrong = ~is_any
+    for is_subject, is_other, late_ns, early_ns in (
+        (is_read, is_read, appends["start_time_ns"], appends["append_time_ns"]),
+        (is_packet, is_any, events["latest_ns"], events["earliest_ns"]),
+        (is_any, is_packet, events["latest_ns"], events["earliest_ns"]),
+    ):
+        max_earlier_ns = np.maximum.accumulate(np.where(is_other, late_ns, NO_TIME))
+        min_later_ns = np.minimum.accumulate(np.where(is_other, early_ns, ~NO_TIME)[::-1])[::-1]
+        is_wrong[1:] |= (is_subject[1:]) & (max_earlier_ns[:-1] > early_ns[1:])
+        is_wrong[:-1] |= (is_subject[:-1]) & (min_later_ns[1:] < late_ns[:-1])
+    if len(wrong_events := events[is_wrong & (events["uncertain"] == 0)]):
+        yield "certain", f"{len(wrong_events)} events may be out of order: {wrong_events[0]}"
 
 
 def check_revision(record: Record, revision: Revision, expected: Array) -> Violations:
@@ -149,5 +193,7 @@ def check_record(record: Record) -> Violations:
     yield from check_manifests(record)
     if record.max_memory_mib > MEMORY_LIMIT_MIB:
         yield "memory", f"a merger used {record.max_memory_mib:.0f} MiB"
+    for path in record.absent_listed_files:
+        yield "listed_file", f"list-merged printed {path}, which does not exist"
     for description in record.unexpected_exits:
         yield "exit", description

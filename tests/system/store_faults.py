@@ -3,17 +3,19 @@
 `run` needs root, and uses private network, mount and process namespaces. It writes one JSON event
 on each line of the record, and then checks that. `check` only checks a record:
 
-- "fault": what was done to which store.
+- "fault": what was done to which store, or to a bench.
 - "acknowledged": a batch [run, shard, sequence, checksum] that a bench has logged.
 - "read": the exit code of `results list`, and each listed run's batch count and lost batches.
 - "rows": the batches that psql finds in one store after a repair.
 
 A read or a list of rows is compared with the acknowledgements above it, which preceded its start.
+A read after a repair must succeed. `--pairs` adds an episode for each required pair of faults.
 """
 
 import argparse
 import collections
 import contextlib
+import itertools
 import json
 import os
 import random
@@ -26,8 +28,9 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, TextIO
 
+from fault_pairs import FaultPeriod, Pair, apply_pair, count_pairs, format_pairs, make_pair
 from postgres_nodes import NODE_INDEXES, Cluster, create_cluster, damage_page, run_query
-from programs import run_program, wait_until
+from programs import pause_processes, run_program, wait_until
 from recorded_runs import SELECT_BATCHES, BatchRow, Recording, start_recording
 
 BENCH_COUNT = 3
@@ -38,6 +41,18 @@ FILLER_BYTES = 40 << 20
 OUTAGES = ("kill", "pause", "partition", "lose replies", "full disk")
 DATA_LOSSES = ("empty disk", "old disk", "flipped", "zeroed", "truncated")
 RELATIONS = ("'curlew_batches'", "'curlew_batches_pkey'")
+STORE_FAULTS = [
+    f"store {kind}" for kind in ("kill", "pause", "partition", "old disk", "empty disk")
+]
+# At most one store at a time may lose data.
+REQUIRED_PAIRS = [
+    make_pair(first, second)
+    for first, second in [
+        *itertools.combinations_with_replacement(STORE_FAULTS, 2),
+        *itertools.product(STORE_FAULTS, ("bench kill", "bench pause")),
+    ]
+    if not ("disk" in first and "disk" in second)
+]
 
 
 def run_command(text: str) -> None:
@@ -112,6 +127,7 @@ class FaultRun:
         self.generator = random.Random(seed)
         self.recordings: list[Recording] = []
         self.acknowledged: set[BatchRow] = set()
+        self.bench_lock = threading.Lock()  # Keeps the load from writing to a killed bench.
 
     def add_event(self, kind: str, **fields: object) -> None:
         print(json.dumps({"kind": kind, "time": time.time(), **fields}), file=self.record)
@@ -130,8 +146,10 @@ class FaultRun:
 
         def submit_until_stopped() -> None:
             while not stop_event.wait(BATCH_INTERVAL_SECONDS):
-                for recording in self.recordings:
-                    recording.submit_batches(1)
+                with self.bench_lock:
+                    for recording in self.recordings:
+                        if recording.process.returncode is None:
+                            recording.submit_batches(1)
 
         with contextlib.ExitStack() as stack:
             directory, options = self.cluster.directory, self.cluster.options
@@ -152,7 +170,7 @@ class FaultRun:
         expected_count = self.collect_acknowledgements() + 5 * BENCH_COUNT
         wait_until(lambda: self.collect_acknowledgements() >= expected_count, "commits")
 
-    def read_runs(self) -> None:
+    def read_runs(self, is_repaired: bool = False) -> None:
         self.collect_acknowledgements()
         options = [f"{option}&connect_timeout=1" for option in self.cluster.options]
         result = run_program("curlew-bench", "results", "list", "--json", "--last=1000", *options)
@@ -160,7 +178,8 @@ class FaultRun:
             run["run_id"]: {"batch_count": run["batch_count"], "lost": run["lost_batches"]}
             for run in json.loads(result.stdout or "[]")
         }
-        self.add_event("read", exit_code=result.returncode, runs=runs, log=result.stderr[-500:])
+        fields = {"exit_code": result.returncode, "log": result.stderr[-500:]}
+        self.add_event("read", runs=runs, is_repaired=is_repaired, **fields)
 
     def apply_fault(self, index: int, kind: str, old_disk: Path, relation_path: Path) -> None:
         self.add_event("fault", store=index, fault=kind)
@@ -220,9 +239,48 @@ class FaultRun:
                 self.apply_fault(index, "recovery", old_disk, path)
             self.wait_for_commits()
             self.read_runs()
+        self.end_episode(faulty_index, old_disk)
+
+    def run_pair_episode(self, episode_index: int, pair: Pair) -> None:
+        indexes = self.generator.sample(NODE_INDEXES, 2)
+        faulty_index = indexes["disk" in pair[1]]
+        old_disk = self.cluster.directory / "old"
+        with self.generate_load(episode_index):
+            self.wait_for_commits()
+            self.cluster.copy_disk(faulty_index, old_disk)
+            # The third store misses commits, so some batches will have a single copy.
+            with self.hold_fault(sum(NODE_INDEXES) - sum(indexes), "store kill", old_disk):
+                self.wait_for_commits()
+            faults = map(self.hold_fault, indexes, pair, itertools.repeat(old_disk))
+            apply_pair(faults, self.generator, time.sleep)
+            self.wait_for_commits()
+            self.read_runs()
+        self.end_episode(faulty_index, old_disk)
+
+    @contextlib.contextmanager
+    def hold_fault(self, index: int, fault: str, old_disk: Path) -> Iterator[None]:
+        """A store with another disk is down until the context exits. A killed bench stays dead."""
+        component, kind = fault.split(" ", 1)
+        with contextlib.ExitStack() as stack:
+            if fault == "bench pause":
+                stack.enter_context(pause_processes([self.recordings[index].process.pid]))
+            elif fault == "bench kill":
+                with self.bench_lock:
+                    self.recordings[index].kill_bench()
+            elif kind in OUTAGES:
+                self.stores.begin_outage(index, kind)
+            else:
+                self.cluster.replace_disk(index, old_disk if kind == "old disk" else None)
+            self.add_event("fault", **{component: index}, fault=kind)
+            yield
+            self.add_event("fault", **{component: index}, fault="recovery")
+        if component == "store":
+            self.stores.end_outages(index)
+
+    def end_episode(self, faulty_index: int, old_disk: Path) -> None:
         shutil.rmtree(old_disk)
         self.repair_stores(faulty_index)
-        self.read_runs()
+        self.read_runs(is_repaired=True)
         for index in NODE_INDEXES:
             rows = run_query(self.cluster.urls[index], SELECT_BATCHES)
             self.add_event("rows", store=index, batches=rows)
@@ -236,6 +294,8 @@ def find_violations(event: dict[str, Any], acknowledged: set[BatchRow]) -> Itera
     if event["kind"] == "rows":
         for batch in acknowledged - set(map(tuple, event["batches"])):
             yield f"store {event['store']} lacks {batch} after a repair"
+    elif event["kind"] == "read" and event["exit_code"] != 0 and event["is_repaired"]:
+        yield f"a read failed after a repair: {event['log']}"
     elif event["kind"] == "read" and event["exit_code"] == 0:
         for run_id, count in collections.Counter(batch[0] for batch in acknowledged).items():
             run = event["runs"].get(run_id, {"batch_count": 0, "lost": []})
@@ -243,21 +303,38 @@ def find_violations(event: dict[str, Any], acknowledged: set[BatchRow]) -> Itera
                 yield f"a successful read has {run} of run {run_id}, with {count} acknowledged"
 
 
-def check_record(path: Path) -> bool:
+def find_fault_periods(events: list[dict[str, Any]]) -> Iterator[FaultPeriod]:
+    """A fault lasts until its store's recovery, and a loss of data at least that long."""
+    active_faults: dict[str, list[dict[str, Any]]] = collections.defaultdict(list)
+    for event in (event for event in events if event["kind"] == "fault"):
+        component = "store" if "store" in event else "bench"
+        process = f"{component} {event[component]}"
+        if event["fault"] == "recovery":
+            for start in active_faults.pop(process, []):
+                fault = f"{component} {start['fault']}"
+                yield FaultPeriod(fault, process, start["time"], event["time"])
+        elif event["fault"] != "replacement":
+            active_faults[process].append(event)
+
+
+def check_record(path: Path, required_pairs: list[Pair]) -> bool:
     acknowledged: set[BatchRow] = set()
     counts: collections.Counter[str] = collections.Counter()
-    with path.open() as record:
-        for event in map(json.loads, record):
-            if event["kind"] == "acknowledged":
-                acknowledged.add(tuple(event["batch"]))
-            name = event.get("fault", event["kind"])
-            counts[f"{name} with an error" if event.get("exit_code") else name] += 1
-            for violation in find_violations(event, acknowledged):
-                counts["violation"] += 1
-                print(violation)
+    events = [json.loads(line) for line in path.read_text().splitlines()]
+    for event in events:
+        if event["kind"] == "acknowledged":
+            acknowledged.add(tuple(event["batch"]))
+        name = event.get("fault", event["kind"])
+        counts[f"{name} with an error" if event.get("exit_code") else name] += 1
+        for violation in find_violations(event, acknowledged):
+            counts["violation"] += 1
+            print(f"VIOLATION: {violation}")
+    pair_counts = count_pairs(find_fault_periods(events))
+    print(format_pairs(pair_counts, required_pairs))
     print(json.dumps(dict(sorted(counts.items()))))
     return (
         counts["violation"] == 0
+        and all(pair in pair_counts for pair in required_pairs)
         and min(counts[key] for key in ("acknowledged", "read", "rows")) > 0
     )
 
@@ -270,7 +347,9 @@ def main() -> int:
     parser.add_argument("record", type=Path)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--episodes", type=int, default=20)
+    parser.add_argument("--pairs", action="store_true")
     arguments = parser.parse_args()
+    required_pairs = REQUIRED_PAIRS if arguments.pairs else []
     if arguments.command == "run":
         enter_namespaces()
         with (
@@ -281,7 +360,9 @@ def main() -> int:
             run = FaultRun(FaultyCluster(cluster, stack), record, arguments.seed)
             for episode_index in range(arguments.episodes):
                 run.run_episode(episode_index)
-    return 0 if check_record(arguments.record) else 1
+            for episode_index, pair in enumerate(required_pairs, start=arguments.episodes):
+                run.run_pair_episode(episode_index, pair)
+    return 0 if check_record(arguments.record, required_pairs) else 1
 
 
 if __name__ == "__main__":

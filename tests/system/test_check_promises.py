@@ -11,8 +11,9 @@ from typing import Any
 import pytest
 from programs import BUILD_DIRECTORY, SOURCE_DIRECTORY, run_program
 
-# Indexes into an answer of a .reads file.
-LATEST, RATE = 5, 7
+# Indexes into a window of a .reads file, and into one of its answers.
+COMPENSATED_COUNT, FIRST_ANSWER = 5, 6
+EARLIEST, LATEST, RATE = 4, 5, 7
 HOST = "local.liars-edge"
 
 
@@ -69,14 +70,14 @@ def test_empty_record_exercises_no_promise(tmp_path: Path) -> None:
 
 def test_host_without_answers_fails(record: Path) -> None:
     for path in record.glob(f"{HOST}.*.reads"):
-        path.write_text("[100000,0,0]\n")
+        path.write_text("[1,2,100000,0,0,0]\n")
     assert_check_fails(record, f"MISSING 1000 answers on {HOST}")
 
 
 @pytest.mark.parametrize(("field_index", "rule"), [(LATEST, "limit"), (RATE, "rate")])
 def test_oversized_bound_or_wrong_rate_fails(record: Path, field_index: int, rule: str) -> None:
     def increase_field(window: list[Any]) -> None:
-        for answer in window[3:]:
+        for answer in window[FIRST_ANSWER:]:
             answer[field_index] += 1_000_000
 
     edit_lines(record, f"{HOST}.*.reads", increase_field)
@@ -84,7 +85,7 @@ def test_oversized_bound_or_wrong_rate_fails(record: Path, field_index: int, rul
 
 
 def test_lost_event_moved_event_and_absent_claims_are_reported(record: Path) -> None:
-    changes = {HOST: {"event_count": 10**6}, "local.liars-sine": {"changed_count": 1}}
+    changes = {HOST: {"confirmed_count": 10**6}, "local.liars-sine": {"changed_count": 1}}
 
     def change_merge(event: dict[str, Any]) -> None:
         if event["kind"] == "merge":
@@ -98,6 +99,35 @@ def test_lost_event_moved_event_and_absent_claims_are_reported(record: Path) -> 
     assert "MISSING claims of the rule commit_wait" in result.stdout
     for host in changes:
         assert f"VIOLATION of merged_event on {host}" in result.stdout
+
+
+def test_rules_without_a_live_plant_catch_an_edited_record(record: Path) -> None:
+    def edit_window(window: list[Any]) -> None:
+        window[COMPENSATED_COUNT] = 1
+        for answer in window[FIRST_ANSWER:]:
+            answer[EARLIEST] -= 5_000_000
+
+    def edit_event(event: dict[str, Any]) -> None:
+        if event["kind"] == "role_start":
+            event["role"] = "full"
+        elif event["kind"] == "bench_exit":
+            event["exit_code"] = 2
+        elif event["kind"] == "replay":
+            event["widths_ns"] = [[time_ns, 2000, 1000] for time_ns, *_ in event["widths_ns"]]
+
+    edit_lines(record, f"{HOST}.*.reads", edit_window)
+    edit_lines(record, "*.events", edit_event)
+    overload = {
+        **{"time_ns": 0, "kind": "overload", "subject": HOST, "duration_s": 40},
+        **{"service_time_s": 2, "overloaded_request_counts": [10]},
+        **{"poll_interval_s": 1, "other_request_counts": [10]},
+    }
+    (record / "overload.events").write_text(json.dumps(overload) + "\n")
+    output = run_check("check", record).stdout
+    rules = ("audit_served", "proved_by_default", "honest_width", "replayed_width", "exit_code")
+    for rule in (*rules, "shedding_isolation"):
+        assert f"VIOLATION of {rule} on" in output
+    assert output.count("MISSING the pairs") == 3
 
 
 def test_partial_run_that_shows_as_passed_fails(record: Path) -> None:
@@ -131,7 +161,7 @@ def test_remote_hosts_are_judged_by_the_clock_of_the_servers(
 
 
 def test_malformed_record_is_named_with_its_line(tmp_path: Path) -> None:
-    (tmp_path / "host.1.reads").write_text("[1,0,0]\n[1]\n")
+    (tmp_path / "host.1.reads").write_text("[1,2,1,0,0,0]\n[1]\n")
     result = run_check("check", tmp_path)
     assert result.returncode == 2
     assert "host.1.reads:2:" in result.stderr

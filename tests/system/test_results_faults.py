@@ -20,4 +20,9 @@ def test_random_overlapping_faults_lose_and_hide_no_batch(tmp_path: Path) -> Non
     # The checker must notice an acknowledged batch that no store has.
     planted_event = {"kind": "acknowledged", "time": 0, "batch": ["lost", "0", "0", "1"]}
     record_path.write_text(json.dumps(planted_event) + "\n" + record_path.read_text())
-    assert run_program(sys.executable, "-B", script, "check", record_path).returncode == 1
+    failed_read = {"kind": "read", "exit_code": 1, "is_repaired": True, "log": ""}
+    record_path.write_text(json.dumps(failed_read) + "\n" + record_path.read_text())
+    result = run_program(sys.executable, "-B", script, "check", record_path)
+    assert result.returncode == 1
+    for text in ("store 0 lacks", "a successful read has", "a read failed after a repair"):
+        assert f"VIOLATION: {text}" in result.stdout

@@ -3,11 +3,15 @@
 import bisect
 import itertools
 
+from check_promises.checks.audit import check_audits
 from check_promises.checks.claims import check_claims
+from check_promises.checks.fault_coverage import check_fault_pairs
 from check_promises.checks.ground_truth import GroundTruth
+from check_promises.checks.shedding import check_shedding
 from check_promises.checks.verdict import Verdict
 from check_promises.record import Record, sort_answers
 
+# Only a route_compensated bound is statistical. One wrong proved answer is a violation.
 MIN_COVERAGE = 0.999
 MAX_BOUND_NS = 1_000_000
 # Fewer answers cannot show a coverage of 99.9%.
@@ -42,9 +46,12 @@ def check_bound(record: Record, truth: GroundTruth) -> Verdict:
         *(f"PTP server {fault}" for fault in ("kill", "pause", "cut-off", "unlock", "lie")),
     )
     check_claims(record, truth, verdict)
+    check_audits(record, truth, verdict)
+    check_shedding(record, verdict)
+    check_fault_pairs(record, verdict)
     paths = record.find_events("interleaved_path")
     verdict.require_count(len(paths), "scripted paths with interleaved replies to changing ports")
-    if any(event["role"] == "clock-hosts" for event in record.find_events("role_start")):
+    if record.has_role("clock-hosts"):
         answers = (answer for host in truth.hosts for answer in record.get_answers(host))
         verdict.require_count(
             sum(answer.is_converted for answer in answers), "recorded conversions of system times"
@@ -56,16 +63,18 @@ def check_coverage(record: Record, truth: GroundTruth, host: str, verdict: Verdi
     """Returns the answer count. One uncovered answer counts against its whole window."""
     answer_count = uncovered_count = 0
     example = None
+    has_proved_miss = False
     for window in record.find_windows_in_fault_model(host):
         answer_count += window.answer_count
         if misses := [answer for answer in window.extremes if not truth.is_covered(host, answer)]:
             uncovered_count += window.answer_count
             example = example or misses[0]
+            has_proved_miss |= not window.compensated_count
     verdict.require(answer_count >= MIN_ANSWER_COUNT, f"{MIN_ANSWER_COUNT} answers on {host}")
     if example:
         coverage = 1 - uncovered_count / answer_count
         detail = f"coverage is {coverage:.3%}; the first miss is {example}"
-        if coverage < MIN_COVERAGE:
+        if has_proved_miss or coverage < MIN_COVERAGE:
             verdict.add_violation("coverage", host, detail)
         else:
             verdict.evidence.append(f"{host}: {detail}")
@@ -77,6 +86,9 @@ def _check_limit(record: Record, host: str, verdict: Verdict) -> int:
     windows = record.windows[host]
     if any(window.leaked_number_count for window in windows):
         verdict.add_violation("limit", host, "an unsynchronized read has a time")
+    is_compensated = any(window.compensated_count for window in windows)
+    if is_compensated and not record.find_events("route_floors_enabled", subject=host):
+        verdict.add_violation("proved_by_default", host, "a route_compensated answer")
     for answer in record.get_answers(host):
         is_ordered = answer.earliest_ns <= answer.time_ns <= answer.latest_ns
         if answer.bound_ns > MAX_BOUND_NS or not is_ordered:

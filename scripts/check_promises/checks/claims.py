@@ -6,7 +6,7 @@ from check_promises.checks.ground_truth import GroundTruth
 from check_promises.checks.verdict import Verdict
 from check_promises.record import Record
 
-_RULES = (
+RULES = (
     "commit_timestamp",
     "commit_wait",
     "has_passed",
@@ -26,16 +26,20 @@ def check_claims(record: Record, truth: GroundTruth, verdict: Verdict) -> None:
             counts[claim.rule] += count
             if (miss_ns := claim.get_miss_ns(*truth.get_limits(host, claim))) > 0:
                 verdict.add_violation(claim.rule, host, f"false by {miss_ns} ns: {claim}")
-    for rule in _RULES:
+    for rule in RULES:
         verdict.require_count(counts[rule], f"claims of the rule {rule}")
     for event in record.find_events("merge"):
         served_ids, refined_ids = event["event_ids"]
         if event["changed_count"]:
             detail = f"refinement changed the times of {event['changed_count']} events"
             verdict.add_violation("merged_event", event["subject"], detail)
-        if sorted(served_ids) != list(range(event["event_count"])) or refined_ids != served_ids:
+        if (
+            not event["confirmed_count"] <= len(served_ids) <= event["max_event_count"]
+            or sorted(served_ids) != list(range(len(served_ids)))
+            or refined_ids != served_ids
+        ):
             detail = (
-                f"{event['event_count']} events were appended, but the merge has "
+                f"{event['confirmed_count']} events were confirmed, but the merge has "
                 f"{len(served_ids)} as served and {len(refined_ids)} refined, or other ones"
             )
             verdict.add_violation("merged_event", event["subject"], detail)

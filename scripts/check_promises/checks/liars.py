@@ -1,10 +1,11 @@
 """Promise 2: with two liars in any 3 minutes, estimates stay within the honest bound.
 
-The honest bound is that of a control host on the same machine, whose two liars are silent. It polls
-at other instants, so the comparison is by period and not by answer.
+There are two references. One is a control host on the same machine, whose two liars are silent. It
+polls at other instants, so that comparison is by period and not by answer. The other is a replay of
+the host's own exchanges without those of the liars.
 """
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 
 from check_promises.checks.bound import check_coverage
 from check_promises.checks.ground_truth import GroundTruth
@@ -16,6 +17,9 @@ _CONTROL_LIE = "silent"
 _PERIOD_NS = 5 * 10**9
 # Two hosts' samples differ in age and round-trip time.
 _MAX_WIDTH_RATIO = 1.5
+# With the same exchanges, only the instants at which the page is updated differ.
+_MAX_REPLAYED_WIDTH_RATIO = 1.1
+_UPDATE_INTERVAL_NS = 2 * 10**9
 _MIN_LIE_COUNT = 8
 
 
@@ -27,26 +31,33 @@ def check_liars(record: Record, truth: GroundTruth) -> Verdict:
         if event["reply_count"] >= _MIN_LIE_COUNT
     }
     controls = {
-        host["machine"]: _group_by_period(record.get_answers(name))
+        host["machine"]: name
         for name, host in truth.hosts.items()
         if host["lie"] == _CONTROL_LIE and not host["has_faults"]
     }
-    answer_count = period_count = 0
+    answer_count = period_count = width_count = replayed_count = 0
     for name, host in truth.hosts.items():
         if host["lie"] == _CONTROL_LIE:
             continue
         verdict.require(host["lie"] in told_lies, f"lying replies to {name}")
         answer_count += check_coverage(record, truth, name, verdict)
         if not host["has_faults"]:
-            control = controls.get(host["machine"], {})
+            control_host = controls.get(host["machine"], "")
+            control = _group_by_period(record.get_answers(control_host))
             periods = _group_by_period(record.get_answers(name))
             common_periods = sorted(periods.keys() & control.keys())
             verdict.require(common_periods, f"answers of a control host beside {name}")
             period_count += len(common_periods)
             for period in common_periods:
-                _compare_period(truth, name, periods[period], control[period], verdict)
+                _compare_error(truth, name, periods[period], control[period], verdict)
+                if _has_comparable_polls(record, name, control_host, period):
+                    width_count += 1
+                    _compare_width(name, periods[period], control[period], verdict)
+            replayed_count += _compare_replays(record, name, verdict)
     verdict.require_count(answer_count, f"answers under {len(told_lies)} kinds of lie")
     verdict.require_count(period_count, "periods compared with a host whose liars are silent")
+    verdict.require_count(width_count, "of those with comparable poll rates")
+    verdict.require_count(replayed_count, "widths compared with a replay without the liars")
     return verdict
 
 
@@ -62,7 +73,34 @@ def _group_by_period(answers: list[Answer]) -> dict[int, list[Answer]]:
     }
 
 
-def _compare_period(
+def _has_comparable_polls(record: Record, host: str, control_host: str, period: int) -> bool:
+    """After a server's pause or outage, each host lowers its poll rate by another factor."""
+    counts, control_counts = (
+        Counter(
+            server
+            for event in record.find_events("replay", subject=name)
+            for server, times_ns in event["honest_exchange_times_ns"].items()
+            for time_ns in times_ns
+            if time_ns // _PERIOD_NS in (period - 1, period)
+        )
+        for name in (host, control_host)
+    )
+    return all(2 * counts[server] >= count for server, count in control_counts.items())
+
+
+def _compare_replays(record: Record, host: str, verdict: Verdict) -> int:
+    """Returns the number of compared widths."""
+    events = record.find_events("replay", subject=host)
+    rows = [row for event in events for row in event["widths_ns"]]
+    for time_ns, width_ns, _ in rows:
+        honest_width_ns = max(row[2] for row in rows if abs(row[0] - time_ns) < _UPDATE_INTERVAL_NS)
+        if width_ns is None or width_ns > _MAX_REPLAYED_WIDTH_RATIO * honest_width_ns:
+            detail = f"width of {width_ns} ns at {time_ns}, honest {honest_width_ns} ns"
+            verdict.add_violation("replayed_width", host, detail)
+    return len(rows)
+
+
+def _compare_error(
     truth: GroundTruth, host: str, answers: list[Answer], control: list[Answer], verdict: Verdict
 ) -> None:
     honest_bound_ns = max(answer.bound_ns for answer in control)
@@ -70,6 +108,11 @@ def _compare_period(
     if (error_ns := truth.get_error_ns(host, worst)) > honest_bound_ns:
         detail = f"error of {error_ns} ns, honest bound of {honest_bound_ns} ns: {worst}"
         verdict.add_violation("honest_bound", host, detail)
+
+
+def _compare_width(
+    host: str, answers: list[Answer], control: list[Answer], verdict: Verdict
+) -> None:
     honest_width_ns = max(answer.width_ns for answer in control)
     narrowest = min(answers, key=lambda answer: answer.width_ns)
     if narrowest.width_ns > _MAX_WIDTH_RATIO * honest_width_ns:

@@ -5,6 +5,7 @@ from collections import Counter
 
 from check_promises.checks.bound import check_bound
 from check_promises.checks.calibration import check_calibration
+from check_promises.checks.fault_coverage import print_fault_pairs
 from check_promises.checks.ground_truth import GroundTruth
 from check_promises.checks.liars import check_liars
 from check_promises.checks.monotonic import check_monotonic
@@ -39,6 +40,7 @@ def report_promises(record: Record) -> bool:
             fault_counts += Counter({f"restart of the {role} role": count - 1})
     for fault, count in sorted(fault_counts.items()):
         print(f"  {count:4} {fault}")
+    print_fault_pairs(record)
     _print_hosts(record)
     verdicts = check_record(record)
     for number, verdict in enumerate(verdicts, start=1):

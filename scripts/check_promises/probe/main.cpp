@@ -1,8 +1,8 @@
 // Usage: promise_probe RUNTIME_DIR FLOOR_FILE READS_PER_SECOND
 //
 // Reads the time as an application does, between two readings of true time, until SIGTERM.
-// It judges nothing. For each window it prints one JSON line with the read count, the answer count
-// and the answers that are extreme by each criterion, so a window with a wrong answer shows one.
+// It judges nothing. For each window it prints one JSON line with its period, its counts and the
+// answers that are extreme by each criterion, so a window with a wrong answer shows one.
 // The probes of a host share FLOOR_FILE, which holds the highest time that any of them has got.
 // With CURLEW_CHECK_EPOCH_NS, true time is CLOCK_MONOTONIC_RAW plus that value, and a second line
 // for each window has conversions of the system clock, with a floor of -1.
@@ -46,6 +46,8 @@ struct Answer {
 class Window {
  public:
   void add_read(const Answer& answer) {
+    start_ns_ = read_count_ == 0 ? answer.before_ns : start_ns_;
+    end_ns_ = answer.after_ns;
     ++read_count_;
     const curlew::Reading& reading = answer.reading;
     if (!reading.has_time()) {
@@ -68,11 +70,12 @@ class Window {
       }
     }
     ++answer_count_;
+    compensated_count_ += reading.route_compensated ? 1 : 0;
   }
 
   void print_line() const {
-    std::cout << std::fixed << '[' << read_count_ << ',' << answer_count_ << ','
-              << leaked_number_count_;
+    std::cout << std::fixed << '[' << start_ns_ << ',' << end_ns_ << ',' << read_count_ << ','
+              << answer_count_ << ',' << leaked_number_count_ << ',' << compensated_count_;
     if (answer_count_ > 0) {
       for (const auto& [floor_ns, before_ns, reading, after_ns] : extremes_) {
         std::cout << ",[" << before_ns << ',' << after_ns << ',' << floor_ns << ','
@@ -85,9 +88,12 @@ class Window {
   }
 
  private:
+  std::int64_t start_ns_ = 0;
+  std::int64_t end_ns_ = 0;
   std::int64_t read_count_ = 0;
   std::int64_t answer_count_ = 0;
   std::int64_t leaked_number_count_ = 0;  // Unsynchronized reads with a nonzero time.
+  std::int64_t compensated_count_ = 0;    // Only read() shows the flag.
   std::array<std::int64_t, kCriterionCount> max_scores_{};
   std::array<Answer, kCriterionCount> extremes_{};
 };

@@ -1,11 +1,13 @@
 """Usage: claim_probe RUNTIME_DIR CLAIMS_FILE STAMP_FILE [RELAY_HOST RELAY_PORT]
 
 Makes the ordering calls, records events and polls a relay, between readings of true time, until
-SIGTERM. It judges nothing. It then writes the true range of each event beside STAMP_FILE.
+SIGTERM. It judges nothing. A file beside STAMP_FILE gets the true range of each event, and a
+line `null` after each flush, which confirms the earlier events.
 """
 
 import contextlib
 import datetime
+import itertools
 import json
 import signal
 import sys
@@ -49,8 +51,11 @@ def main() -> None:
     stop_signals: list[int] = []
     signal.signal(signal.SIGTERM, lambda number, _: stop_signals.append(number))
     clock = curlew.Clock(runtime_directory)
-    true_ranges: list[tuple[int, int]] = []
-    with contextlib.closing(curlew.StampWriter(stamp_path)) as writer:
+    event_ids = itertools.count()
+    with (
+        contextlib.closing(curlew.StampWriter(stamp_path)) as writer,
+        stamp_path.with_suffix(".ranges").open("x", buffering=1) as ranges_file,
+    ):
         while not stop_signals:
             claims: list[Claim] = []
             for _ in range(_ROUNDS_PER_LINE):
@@ -58,13 +63,14 @@ def main() -> None:
                 if sys.argv[4:]:
                     claims += poll_relay((sys.argv[4], int(sys.argv[5])))
                 before_ns = read_true_ns()
-                writer.append_event(clock, len(true_ranges))
-                true_ranges.append((before_ns, read_true_ns()))
+                writer.append_event(clock, next(event_ids))
+                print(json.dumps([before_ns, read_true_ns()]), file=ranges_file)
                 if stop_signals:
                     break
                 time.sleep(_ROUND_INTERVAL_S)
             write_claims(claims_path, claims)
-    stamp_path.with_suffix(".json").write_text(json.dumps(true_ranges))
+            writer.flush()
+            print("null", file=ranges_file)
 
 
 if __name__ == "__main__":

@@ -7,6 +7,9 @@ from check_promises.workload.servers import Address
 
 Table = dict[str, object]
 
+# The values of `route_floors`, by the suffix of a host's name.
+ROUTE_FLOORS: dict[str, bool | str] = {"proved": False, "carried": True, "quiet": "quiet_direction"}
+
 
 def make_server_tables(addresses: list[Address], **keys: object) -> list[Table]:
     """Names the servers by index, so another list gives the same names to other servers."""

@@ -103,18 +103,29 @@ def change_detour_while_stopped(host: Host, change_disk: Step) -> None:
     conditions.reverse_detour_us = 0
 
 
-def disturb_during_detour(host: Host, daemon_faults: Sequence[Step]) -> None:
-    """With time left, the detour lasts until the proved bound has passed 1 ms."""
-    # An undeclared proof of 550 us would leave no room for the margin of "quiet_direction".
-    for table in host.configuration.servers[_LIAR_COUNT:]:
-        table["min_delay"] = f"{HONEST_DELAY_US - 20}us"
+def declare_honest_delays(host: Host) -> None:
+    """An undeclared proof of 550 us would leave no room for the margin of "quiet_direction"."""
+    addresses = {"{}:{}".format(*server.address) for server in host.network.honest_servers}
+    for table in host.configuration.servers:
+        if table["address"] in addresses:
+            table["min_delay"] = f"{HONEST_DELAY_US - 20}us"
     host.write_configuration(host.configuration)
     reload_daemon(host)
-    steps.serve_time(host, _RATE_LEARNING_DURATION_S)
+
+
+def start_long_detour(host: Host, learning_duration_s: float = _RATE_LEARNING_DURATION_S) -> None:
+    declare_honest_delays(host)
+    steps.serve_time(host, learning_duration_s)
     conditions = host.network.conditions
     conditions.forward_detour_us, conditions.reverse_detour_us = host.generator.choice(
         [(3000, 0), (0, 3000)]
     )
+
+
+def disturb_during_detour(host: Host, daemon_faults: Sequence[Step]) -> None:
+    """With time left, the detour lasts until the proved bound has passed 1 ms."""
+    start_long_detour(host)
+    conditions = host.network.conditions
     deadline = time.monotonic() + _LONG_DETOUR_DURATION_S
     while True:
         host.session.sleep(host.generator.uniform(3, 10))

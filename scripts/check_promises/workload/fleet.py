@@ -14,7 +14,7 @@ from check_promises.workload import (
     relay_site,
 )
 from check_promises.workload import host_steps as steps
-from check_promises.workload.configuration import Table
+from check_promises.workload.configuration import ROUTE_FLOORS, Table
 from check_promises.workload.host import Host, HostPlan, Step
 from check_promises.workload.lies import LIES
 from check_promises.workload.reference import record_clock_offsets
@@ -48,8 +48,7 @@ _NTS_STEPS = [
 ]
 _NIC_STEP = combined_steps.wait_for_hardware_timestamps
 
-_QUIET: bool | str = "quiet_direction"
-_ROUTE_FLOORS: dict[str, bool | str] = {"proved": False, "carried": True, "quiet": _QUIET}
+_QUIET = ROUTE_FLOORS["quiet"]
 _LONG_DETOUR_STEP = partial(
     configuration_steps.disturb_during_detour, daemon_faults=combined_steps.DAEMON_FAULTS
 )
@@ -119,7 +118,7 @@ _RELAY_SITE_PLANS = (
             route_floors=route_floors,
             host_type=relay_site.DownstreamHost,
         )
-        for name, route_floors in _ROUTE_FLOORS.items()
+        for name, route_floors in ROUTE_FLOORS.items()
     ),
 )
 
@@ -146,7 +145,7 @@ HOST_PLANS = (
         HostPlan(
             f"long-detour-{name}", private_network.LIE, [_LONG_DETOUR_STEP], route_floors=value
         )
-        for name, value in _ROUTE_FLOORS.items()
+        for name, value in ROUTE_FLOORS.items()
     ),
     HostPlan("nts", "drift", _NTS_STEPS, has_nts=True),
     HostPlan("nic", "edge", [_NIC_STEP, *combined_steps.DAEMON_FAULTS], has_nic_mock=True),
@@ -230,7 +229,7 @@ HOST_PLANS = (
             name,
             private_network.LIE,
             [partial(configuration_steps.change_detour_while_stopped, change_disk=disk)],
-            route_floors=_ROUTE_FLOORS[kind],
+            route_floors=ROUTE_FLOORS[kind],
         )
         for name, disk, kind in (
             ("detour", steps.keep_disk, "carried"),
@@ -301,16 +300,7 @@ def _run_host(
     steps_end: threading.Event,
 ) -> None:
     host = (plan.host_type or Host)(session, plan, ports)
-    session.recorder.add_event(
-        "host",
-        host.name,
-        machine=session.recorder.name,
-        is_remote=is_remote and not plan.has_private_network,
-        lie=plan.lie,
-        has_faults=bool(plan.steps),
-    )
-    # A power loss may have interrupted a step with a false configuration.
-    session.recorder.add_event("fault_model", host.name, is_met=True)
+    host.add_to_record(is_remote)
     try:
         host.power_on()
         steps.serve_time(host)
@@ -320,13 +310,11 @@ def _run_host(
         for step in plan.steps:
             step(host)
             steps.serve_time(host)
-        while session.has_time_left():
+        while plan.repeats_steps and session.has_time_left():
             host.generator.choice(plan.steps)(host)
             steps.serve_time(host, host.generator.uniform(1, 5))
         steps_end.set()
         if plan.keeps_serving:
             session.sleep(None)
     finally:
-        with host.resources:
-            host.power_off()
-            host.record_stamp_files()
+        host.shut_down()

@@ -16,13 +16,16 @@ from typing import Any
 import programs
 
 from check_promises.workload import private_network
+from check_promises.workload.audits import record_audits
 from check_promises.workload.authenticated_servers import AuthenticatedServers
 from check_promises.workload.configuration import Configuration, Table, make_server_tables
-from check_promises.workload.relays import Link, start_udp_relay
 from check_promises.workload.runtime_files import write_counter_table
 from check_promises.workload.servers import SERVER_COUNT, ServerPorts
 from check_promises.workload.session import Session
+from check_promises.workload.shared_memory import create_structure
 from check_promises.workload.stamp_files import record_merged_events
+from check_promises.workload.traces import record_replays
+from check_promises.workload.udp_relay import Link, start_udp_relay
 
 Status = dict[str, Any]
 Step = Callable[["Host"], None]
@@ -50,6 +53,7 @@ class HostPlan:
     reads_per_second: int = 20_000  # For each probe.
     host_type: "type[Host] | None" = None  # A subclass of Host.
     keeps_serving: bool = False  # After its steps, until the session stops.
+    repeats_steps: bool = True  # At random, while the session has time left.
 
     @property
     def has_private_network(self) -> bool:
@@ -64,13 +68,15 @@ class Host:
         self.plan = plan
         self.name = f"{session.recorder.name}.{plan.name}"
         self.generator = session.make_random(self.name)
-        self.link = Link()
+        self.link, self.link_descriptor = create_structure(Link)
         self.directory = session.directory / self.name
         self.state_directory = self.directory / "state"
         self.runtime_directory = self.directory
+        self._trace_path = self.directory / "trace.csv"
         self._daemon: programs.Process | None = None
         self._probes: list[programs.Process] = []
-        self._stamp_paths: list[Path] = []
+        self.claim_probe: programs.Process | None = None
+        self._stamp_files: list[tuple[Path, programs.Process]] = []
         self._recorded_status: Status = {}
         self.directory.mkdir(exist_ok=True)
         self.resources = contextlib.ExitStack()
@@ -92,6 +98,8 @@ class Host:
         new_path = self.directory / "curlewd.toml.new"
         keys: Table = {"route_floors": self.plan.route_floors} if self.plan.route_floors else {}
         keys |= configuration.top_level_keys
+        if keys.get("route_floors"):
+            self.session.recorder.add_event("route_floors_enabled", self.name)
         new_path.write_text(Configuration(configuration.servers, keys).format_toml())
         new_path.replace(self.directory / "curlewd.toml")
 
@@ -102,13 +110,38 @@ class Host:
         assert self._daemon
         return self._daemon.pid
 
+    def add_to_record(self, is_remote: bool = False) -> None:
+        recorder = self.session.recorder
+        recorder.add_event(
+            "host",
+            self.name,
+            machine=recorder.name,
+            is_remote=is_remote and not self.plan.has_private_network,
+            lie=self.plan.lie,
+            has_faults=bool(self.plan.steps),
+            route_floors=self.plan.route_floors,
+        )
+        # A power loss may have interrupted a step with a false configuration.
+        recorder.add_event("fault_model", self.name, is_met=True)
+
+    def shut_down(self) -> None:
+        """Ends the host's processes, and records what its files show."""
+        with self.resources:
+            self.power_off()
+            self.record_stamp_files()
+            self.record_audits()
+            if not self.plan.steps:
+                liars = [str(table["name"]) for table in self.configuration.servers]
+                liars = liars[: min(self.plan.liar_count, 2)]
+                record_replays(self.session.recorder, self.name, self._trace_path, liars)
+
     def power_on(self) -> None:
         """Starts the probes and the daemon in a new runtime directory."""
         self.runtime_directory = self.directory / f"run-{time.time_ns()}"
         self.runtime_directory.mkdir(mode=0o755)
         if self.plan.rate_ppm is not None:
             write_counter_table(self.runtime_directory, self.plan.rate_ppm, self.generator)
-        self._start_claim_probe()
+        self.start_claim_probe()
         for _ in range(2 if self.plan.steps else 1):
             self._start_probe()
         self.start_daemon(has_new_page=True)
@@ -120,14 +153,20 @@ class Host:
 
     def power_off(self) -> None:
         self.stop_daemon()
+        self.stop_claim_probe(signal.SIGTERM)
         while self._probes:
             programs.stop_process(self._probes.pop(), signal.SIGTERM)
 
     def record_stamp_files(self) -> None:
         """Needs power_off(). The history is that of the host's current disk."""
-        while self._stamp_paths:
-            path = self._stamp_paths.pop()
-            record_merged_events(self.session.recorder, self.name, path, self.state_directory)
+        while self._stamp_files:
+            path, writer = self._stamp_files.pop()
+            is_killed = writer.returncode == -signal.SIGKILL
+            recorder = self.session.recorder
+            record_merged_events(recorder, self.name, path, self.state_directory, is_killed)
+
+    def record_audits(self) -> None:
+        record_audits(self.session.recorder, self.name, self.state_directory)
 
     def start_daemon(self, has_new_page: bool = False, sync_fault: Sequence[object] = ()) -> None:
         """`sync_fault` is a command prefix under which no save can become durable."""
@@ -137,6 +176,7 @@ class Host:
         command = [*sync_fault, *self._build_nic_prefix(), *self._build_command("curlewd")]
         command += ["--config", self.directory / "curlewd.toml"]
         command += ["--state-dir", self.state_directory, "--runtime-dir", self.runtime_directory]
+        command += [] if self.plan.steps else ["--trace", self._trace_path]
         with (self.session.recorder.directory / f"{self.name}.log").open("a") as log:
             self._daemon = programs.start_process(command, stderr=log)
         self._recorded_status = {}
@@ -159,7 +199,7 @@ class Host:
         status: Status = {}
 
         def poll_status() -> bool:
-            for process in [self._daemon, *self._probes]:
+            for process in [self._daemon, self.claim_probe, *self._probes]:
                 if process and process.poll() is not None:
                     raise RuntimeError(f"{process.args!r} exited with code {process.returncode}")
             status.clear()
@@ -181,14 +221,23 @@ class Host:
         with self.session.recorder.make_host_path(self.name, "reads").open("x") as output:
             self._probes.append(programs.start_process(command, stdout=output))
 
-    def _start_claim_probe(self) -> None:
-        self._stamp_paths.append(self.directory / f"events-{time.time_ns()}.stamps")
+    def start_claim_probe(self) -> None:
+        stamp_path = self.directory / f"events-{time.time_ns()}.stamps"
         command = [*self._build_command(sys.executable), "-B", "-P", "-m"]
         command += ["check_promises.workload.claim_probe", self.runtime_directory]
         command += [self.session.recorder.make_host_path(self.name, "claims")]
-        command += [self._stamp_paths[-1], *self._get_polled_relay()]
+        command += [stamp_path, *self._get_polled_relay()]
         environment = os.environ | {"LD_LIBRARY_PATH": f"{programs.PROGRAM_DIRECTORY.parent}/lib"}
-        self._probes.append(programs.start_process(command, env=environment))
+        self.claim_probe = programs.start_process(command, env=environment)
+        self._stamp_files.append((stamp_path, self.claim_probe))
+
+    def stop_claim_probe(self, signal_number: int) -> None:
+        if self.claim_probe:
+            programs.stop_process(self.claim_probe, signal_number)
+            if self.claim_probe.returncode not in (0, -signal_number):
+                message = f"claim_probe exited with code {self.claim_probe.returncode}"
+                self.session.add_error(self.name, message)
+            self.claim_probe = None
 
     def _get_polled_relay(self) -> list[object]:
         """Returns the host and the port of a relay that serves this host's time, if any."""
@@ -242,5 +291,7 @@ class Host:
             return Configuration(tables, keys)
         addresses += ports.get_honest_addresses()[: SERVER_COUNT - self.plan.liar_count]
         if self.plan.has_relay:
-            addresses = [start_udp_relay(self.session, server, self.link) for server in addresses]
+            addresses = [
+                start_udp_relay(self.session, server, self.link_descriptor) for server in addresses
+            ]
         return Configuration(make_server_tables(addresses), keys)

@@ -37,6 +37,7 @@ def keep_disk(host: Host) -> None:
 
 
 def delete_state(host: Host) -> None:
+    host.record_audits()
     shutil.rmtree(host.state_directory)
 
 

@@ -5,7 +5,7 @@ import sys
 
 import programs
 
-from check_promises.workload import fleet, plants, sqlite_store
+from check_promises.workload import fleet, overload, pair_site, plants, sqlite_store
 from check_promises.workload.postgres_store import STORE_NAME, LocalCluster
 from check_promises.workload.servers import ServerPorts, draw_loopback_address
 from check_promises.workload.session import Session
@@ -24,7 +24,9 @@ def start_form(session: Session, form: str) -> None:
         return
     fleet.start_hosts(session, ports, fleet.HOST_PLANS)
     session.start_task("sqlite", lambda: sqlite_store.run_sqlite_faults(session))
+    fleet.start_hosts(session, ports, pair_site.list_plans(session, is_full=form == "full"))
     if form == "full":
+        fleet.start_hosts(session, ports, overload.HOST_PLANS)
         session.start_task("live bench", lambda: sqlite_store.run_live_benches(session))
         session.start_task(STORE_NAME, LocalCluster(session, address).run_faults)
 

@@ -3,10 +3,10 @@
 from functools import partial
 
 from check_promises.workload import host_steps as steps
-from check_promises.workload import private_network, sqlite_store
+from check_promises.workload import overload, private_network, sqlite_store
 from check_promises.workload.bench import BenchClient
 from check_promises.workload.host import Host, HostPlan
-from check_promises.workload.ptp_host import PtpHost, wait_for_ptp_source
+from check_promises.workload.ptp_host import PtpHost, wait_for_source
 from check_promises.workload.ptp_server import Mode
 from check_promises.workload.relay_site import RelayHost
 from check_promises.workload.runtime_files import shift_page
@@ -15,7 +15,8 @@ from check_promises.workload.sync_faults import SKIP_SYNC
 
 # For each planted host or store, the rules that must report it.
 EXPECTED_RULES = {
-    "all-servers-wrong": ["coverage"],
+    "all-servers-wrong": ["coverage", "audit_refined"],
+    "hidden-overload": ["shedding"],
     "servers-ahead": ["commit_wait", "has_passed", "wide_interval"],
     "servers-behind": [
         "commit_timestamp",
@@ -42,7 +43,7 @@ def _add_ptp_lie(host: Host) -> None:
     steps.delete_state(host)
     host.set_mode(Mode(error_us=private_network.LIAR_ERROR_US))
     host.start_daemon()
-    wait_for_ptp_source(host)
+    wait_for_source(host)
     steps.serve_time(host, 10)
 
 
@@ -54,11 +55,15 @@ def _set_page_back(host: Host) -> None:
     steps.reboot_host(host)
 
 
+_hide_overload = partial(
+    overload.measure_overload, queued_server_count=0, settling_duration_s=2, measured_duration_s=15
+)
 _lose_state = partial(steps.reboot_host, change_disk=steps.delete_state)
 
 HOST_PLANS = (
     HostPlan("control", "silent"),
     HostPlan("all-servers-wrong", "offset", liar_count=6),
+    HostPlan("hidden-overload", private_network.LIE, [_hide_overload]),
     HostPlan("servers-ahead", "offset", [steps.exhaust_holdover], liar_count=6),
     HostPlan(
         "servers-behind",

@@ -3,8 +3,8 @@
 from postgres_nodes import NODE_INDEXES, Cluster
 
 from check_promises.workload.bench import BenchClient
-from check_promises.workload.relays import Link, start_tcp_relay
 from check_promises.workload.session import Session
+from check_promises.workload.tcp_relay import Link, start_tcp_relay
 
 STORE_NAME = "postgresql"
 # More than one process can have in flight, so these were committed after the fault.

@@ -1,18 +1,14 @@
 """Loopback servers of one host, behind paths whose one-way delays the host's steps control."""
 
-import contextlib
 import ctypes
-import json
-import mmap
-import sys
-import tempfile
+import socket
 from typing import NamedTuple
 
-import programs
 from ntp_packet import open_server_socket
 
 from check_promises.workload.servers import SERVER_COUNT, Address
 from check_promises.workload.session import Session
+from check_promises.workload.shared_memory import create_structure, start_child_service
 
 # The liars are near, and inside the intervals of the honest servers, so no vote rejects them.
 LIE = "inside-bound"
@@ -26,6 +22,7 @@ class Server(NamedTuple):
     descriptor: int
     delay_us: int  # In each direction.
     error_us: int
+    honest_index: int | None
 
 
 class Conditions(ctypes.Structure):
@@ -40,40 +37,31 @@ class Conditions(ctypes.Structure):
         ("route_seed", ctypes.c_int),  # Of that hash.
         ("liar_root_dispersion", ctypes.c_int),  # In NTP's unit of 15.26 us.
         ("is_cut", ctypes.c_bool),
+        # A fleet polls as the host does, so each of its requests keeps a server busy for long.
+        ("overloaded_server_count", ctypes.c_int),  # The first honest servers.
+        ("service_time_ms", ctypes.c_int),
+        ("stamps_on_arrival", ctypes.c_bool),  # Otherwise when the request leaves the queue.
+        ("request_counts", ctypes.c_int * (2 * SERVER_COUNT)),  # For each honest server.
     )
 
 
 class PrivateNetwork:
     def __init__(self, session: Session, name: str) -> None:
-        self._files = contextlib.ExitStack()
-        memory = self._files.enter_context(tempfile.TemporaryFile())  # noqa: SIM115
-        memory.truncate(ctypes.sizeof(Conditions))
-        self.conditions = Conditions.from_buffer(mmap.mmap(memory.fileno(), 0))
+        self._sockets: list[socket.socket] = []
+        self.conditions, descriptor = create_structure(Conditions)
         self.liars = [self._add_server(_LIAR_DELAY_US, LIAR_ERROR_US) for _ in range(SERVER_COUNT)]
         self.honest_servers = [
-            self._add_server(HONEST_DELAY_US + 10 * index, 0) for index in range(2 * SERVER_COUNT)
+            self._add_server(HONEST_DELAY_US + 10 * index, 0, index)
+            for index in range(2 * SERVER_COUNT)
         ]
         servers = self.liars + self.honest_servers
-        arguments = [str(session.recorder.directory), name, session.seed, memory.fileno(), servers]
-        command = [sys.executable, "-B", "-P", "-m", "check_promises.workload.private_servers"]
-        descriptors = [memory.fileno(), *(server.descriptor for server in servers)]
-
-        def run_servers() -> None:
-            with self._files:
-                process = programs.start_process(
-                    [*command, json.dumps(arguments)], pass_fds=descriptors
-                )
-            try:
-                session.sleep(None)
-            finally:
-                programs.stop_process(process)
-
-        session.start_task(f"{name} network", run_servers, is_service=True)
+        arguments = [str(session.recorder.directory), name, session.seed, servers]
+        start_child_service(session, "private_servers", descriptor, self._sockets, arguments)
 
     def get_addresses(self, liar_count: int, server_count: int = SERVER_COUNT) -> list[Address]:
         servers = self.liars[:liar_count] + self.honest_servers
         return [server.address for server in servers[:server_count]]
 
-    def _add_server(self, delay_us: int, error_us: int) -> Server:
-        listener = self._files.enter_context(open_server_socket("127.0.0.1", 0))
-        return Server(listener.getsockname(), listener.fileno(), delay_us, error_us)
+    def _add_server(self, delay_us: int, error_us: int, honest_index: int | None = None) -> Server:
+        self._sockets.append(listener := open_server_socket("127.0.0.1", 0))
+        return Server(listener.getsockname(), listener.fileno(), delay_us, error_us, honest_index)

@@ -1,19 +1,16 @@
-"""Answers on the sockets of a PrivateNetwork.
+"""Answers on the sockets of a PrivateNetwork."""
 
-Under CPU load, the workload's own interpreter would add milliseconds to every round trip.
-"""
-
-import ctypes
 import json
 import math
-import mmap
 import random
+import sched
 import select
 import socket
 import sys
 import time
 from collections import defaultdict
 from pathlib import Path
+from typing import Any
 
 from ntp_packet import Packet, decode_packet, receive_datagram
 
@@ -21,6 +18,7 @@ from check_promises.record import Recorder
 from check_promises.true_time import is_raw_clock_selected, read_true_ns
 from check_promises.workload.lies import LieCounter, Request
 from check_promises.workload.private_network import LIE, Conditions, Server
+from check_promises.workload.shared_memory import map_structure
 
 _QUEUE_CORRELATION_S = 2
 _SAWTOOTH_PERIOD_S = 1.7
@@ -36,17 +34,33 @@ class Responder:
         self._queue_levels = [0.0, 0.0]
         self._queue_time_s = 0.0
         self._recorder = recorder
+        self.scheduler = sched.scheduler()
+        self._idle_times_s: dict[Server, float] = defaultdict(float)
         # By server and client address, as in RFC 9769, which ignores the port.
         self._last_replies: dict[tuple[Server, str], Packet] = {}
         self._interleaved_ports: dict[Server, set[int]] = defaultdict(set)
 
-    def answer_request(self, listener: socket.socket, server: Server) -> None:
-        """The timestamps show the drawn delays. Any further wait counts as residence time."""
+    def receive_request(self, listener: socket.socket, server: Server) -> None:
         datagram, receive_ns, client = receive_datagram(listener)
         if self._conditions.is_cut or not (packet := decode_packet(datagram)):
             return
         if is_raw_clock_selected():
             receive_ns = read_true_ns()
+        conditions, wait_s = self._conditions, 0.0
+        if server.honest_index is not None:
+            conditions.request_counts[server.honest_index] += 1
+            if server.honest_index < conditions.overloaded_server_count:
+                now_s = time.monotonic()
+                wait_s = max(0, self._idle_times_s[server] - now_s)
+                self._idle_times_s[server] = now_s + wait_s + conditions.service_time_ms / 1000
+                receive_ns += 0 if conditions.stamps_on_arrival else round(wait_s * 1e9)
+        arguments = (listener, server, packet, receive_ns, client)
+        self.scheduler.enter(wait_s, 0, self._answer_request, arguments)
+
+    def _answer_request(
+        self, listener: socket.socket, server: Server, packet: Packet, receive_ns: int, client: Any
+    ) -> None:
+        """The timestamps show the drawn delays. Any further wait counts as residence time."""
         forward_us, reverse_us = self._draw_delays_us(server, client[1], receive_ns / 1e9)
         # A slew of the system clock shortens a sleep.
         while (
@@ -95,16 +109,17 @@ class Responder:
 
 
 def main() -> None:
-    record_directory, name, seed, memory_descriptor, rows = json.loads(sys.argv[1])
-    conditions = Conditions.from_buffer(mmap.mmap(memory_descriptor, ctypes.sizeof(Conditions)))
+    memory_descriptor, record_directory, name, seed, rows = json.loads(sys.argv[1])
+    conditions = map_structure(Conditions, memory_descriptor)
     responder = Responder(conditions, Recorder(Path(record_directory), name), seed)
     servers = {
         socket.socket(fileno=descriptor): Server((host, port), descriptor, *fields)
         for (host, port), descriptor, *fields in rows
     }
     while True:
-        for listener in select.select(list(servers), [], [])[0]:
-            responder.answer_request(listener, servers[listener])
+        timeout_s = responder.scheduler.run(blocking=False)
+        for listener in select.select(list(servers), [], [], timeout_s)[0]:
+            responder.receive_request(listener, servers[listener])
 
 
 if __name__ == "__main__":

@@ -25,15 +25,23 @@ _MIN_FAULT_DURATION_S = 3
 
 class PtpHost(Host):
     ptp_server: programs.Process | None = None
+    _mode = Mode()
+    _is_link_cut = False
 
     @cached_property
     def server_address(self) -> str:
         return draw_loopback_address()
 
     def set_mode(self, mode: Mode) -> None:
+        self._mode = mode
         new_path = self.directory / "ptp-mode.new"
-        new_path.write_text(json.dumps(mode))
+        new_path.write_text(json.dumps(mode._replace(is_cut=mode.is_cut or self._is_link_cut)))
         new_path.replace(self.directory / "ptp-mode")
+
+    def set_ptp_link(self, is_cut: bool) -> None:
+        """Cuts off the host, whatever the server's own mode."""
+        self._is_link_cut = is_cut
+        self.set_mode(self._mode)
 
     def start_ptp_server(self) -> None:
         """The new server has no grants."""
@@ -57,28 +65,28 @@ class PtpHost(Host):
         return configuration
 
 
-def wait_for_ptp_source(host: Host) -> None:
+def wait_for_source(host: Host, name: str = "ptp") -> None:
     def is_accepted(_: object) -> bool:
         sources = host.run_curlewctl("sources")["sources"]
-        return any(item["name"] == "ptp" and item["verdict"] == "accepted" for item in sources)
+        return any(item["name"] == name and item["verdict"] == "accepted" for item in sources)
 
-    host.wait_for_status(is_accepted, "an accepted PTP source")
+    host.wait_for_status(is_accepted, f"the source {name} to be accepted")
 
 
 def disturb_server(host: Host, fault: str, disturb_daemon: Step) -> None:
     """Applies `disturb_daemon` during `fault`: "kill", "pause", "cut-off", "unlock" or "lie"."""
     assert isinstance(host, PtpHost)
     if fault != "lie":  # A liar need not be accepted again at once.
-        wait_for_ptp_source(host)
+        wait_for_source(host)
     host.add_fault(f"PTP server {fault}")
-    with _apply_fault(host, fault):
+    with apply_fault(host, fault):
         host.session.sleep(host.generator.uniform(0, _MIN_FAULT_DURATION_S))
         disturb_daemon(host)
         host.session.sleep(_MIN_FAULT_DURATION_S)
 
 
 @contextlib.contextmanager
-def _apply_fault(host: PtpHost, fault: str) -> Iterator[None]:
+def apply_fault(host: PtpHost, fault: str) -> Iterator[None]:
     assert host.ptp_server
     if fault == "kill":
         programs.stop_process(host.ptp_server)

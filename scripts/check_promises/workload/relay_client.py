@@ -21,15 +21,16 @@ _UNSYNCHRONIZED_LEAP = 3
 def poll_relay(address: tuple[str, int]) -> Iterator[Claim]:
     with open_server_socket("127.0.0.1", 0) as client:
         client.settimeout(_TIMEOUT_S)
-        request = Packet(CLIENT_FLAGS, transmit=1).encode()
-        before_ns = read_true_ns()
-        client.sendto(request, address)
+        before_ns = nonce = read_true_ns()
+        request = Packet(CLIENT_FLAGS, transmit=nonce).encode()
         try:
+            client.connect(address)  # Another program may still send to this ephemeral port.
+            client.send(request)
             datagram, after_ns, _ = receive_datagram(client)
-        except TimeoutError:
+        except (TimeoutError, ConnectionRefusedError):
             return
     reply = decode_packet(datagram)
-    if reply and reply.flags >> 6 != _UNSYNCHRONIZED_LEAP:
+    if reply and reply.origin == nonce and reply.flags >> 6 != _UNSYNCHRONIZED_LEAP:
         error_ns = (reply.root_dispersion * 10**9 >> 16) + 1
         for time_ns in map(decode_timestamp, (reply.receive, reply.transmit)):
             yield Claim("relay_reply", before_ns, after_ns, time_ns - error_ns, time_ns + error_ns)

@@ -1,12 +1,10 @@
-"""Loopback relays that cut off or delay a client without privileges."""
+"""A loopback relay that cuts off a client without privileges."""
 
 import contextlib
 import select
 import socket
 import threading
 from dataclasses import dataclass
-
-from ntp_packet import MAX_DATAGRAM_SIZE
 
 from check_promises.workload.servers import Address
 from check_promises.workload.session import POLL_INTERVAL_S, Session
@@ -19,33 +17,6 @@ class Link:
     """The current faults of the relays that share it."""
 
     is_cut: bool = False  # Requests arrive, and replies are lost.
-    forward_delay_s: float = 0  # For UDP only.
-
-
-def start_udp_relay(session: Session, server: Address, link: Link) -> Address:
-    """Returns an address that relays one client's datagrams to `server`."""
-    listener = socket.socket(type=socket.SOCK_DGRAM)
-    listener.bind(("127.0.0.1", 0))
-
-    def relay_datagrams() -> None:
-        client = None
-        with listener, socket.socket(type=socket.SOCK_DGRAM) as upstream:
-            upstream.connect(server)
-            while True:
-                session.raise_if_stopped()
-                for source in select.select([listener, upstream], [], [], POLL_INTERVAL_S)[0]:
-                    with contextlib.suppress(OSError):  # The server is down.
-                        datagram, sender = source.recvfrom(MAX_DATAGRAM_SIZE, socket.MSG_DONTWAIT)
-                        if source is listener:
-                            client = sender
-                            session.sleep(link.forward_delay_s)
-                            upstream.send(datagram)
-                        elif client and not link.is_cut:
-                            listener.sendto(datagram, client)
-
-    address: Address = listener.getsockname()
-    session.start_task("UDP relay", relay_datagrams, is_service=True)
-    return address
 
 
 def start_tcp_relay(session: Session, server: Address, link: Link) -> Address:
