@@ -22,7 +22,7 @@ declare -A process_ids
 start_part() {
   local name=$1
   shift
-  setpriv --pdeathsig TERM "$@" >"$log_directory/$name.log" 2>&1 &
+  "$@" >"$log_directory/$name.log" 2>&1 &
   process_ids[$name]=$!
 }
 

@@ -71,6 +71,7 @@ def list_planted_records(record: Record) -> Iterator[tuple[str, Record]]:
     late_appends = record.appends.copy()
     late_appends["start_time_ns"] += 2_000_000
     yield "true_time", dataclasses.replace(record, appends=late_appends)
+    yield "listed_file", dataclasses.replace(record, absent_listed_files=["feed.stamps"])
     yield "exit", dataclasses.replace(record, unexpected_exits=["merger0.stream exited"])
     yield "memory", dataclasses.replace(record, max_memory_mib=1000)
 

@@ -1,6 +1,6 @@
 """Checks that power losses lose no saved calibration and no acknowledged batch.
 
-Start `load` after each boot, and run `verify` at the end. See docs/reference/checking.md.
+Start `load` after each boot, and run `verify` at the end. See docs/reference/checking-machines.md.
 """
 
 import argparse

@@ -3,6 +3,7 @@
 `run` needs root, and uses private network, mount and process namespaces. It writes one JSON event
 on each line of the record, and then checks that. `check` only checks a record:
 
+- "cluster": three new stores, to which no earlier acknowledgement applies.
 - "fault": what was done to which store, or to a bench.
 - "acknowledged": a batch [run, shard, sequence, checksum] that a bench has logged.
 - "read": the exit code of `results list`, and each listed run's batch count and lost batches.
@@ -120,11 +121,11 @@ class FaultyCluster:
 
 
 class FaultRun:
-    def __init__(self, stores: FaultyCluster, record: TextIO, seed: int) -> None:
+    def __init__(self, stores: FaultyCluster, record: TextIO, generator: random.Random) -> None:
         self.stores = stores
         self.cluster = stores.cluster
         self.record = record
-        self.generator = random.Random(seed)
+        self.generator = generator
         self.recordings: list[Recording] = []
         self.acknowledged: set[BatchRow] = set()
         self.bench_lock = threading.Lock()  # Keeps the load from writing to a killed bench.
@@ -241,12 +242,13 @@ class FaultRun:
             self.read_runs()
         self.end_episode(faulty_index, old_disk)
 
-    def run_pair_episode(self, episode_index: int, pair: Pair) -> None:
+    def run_pair_episode(self, pair: Pair) -> None:
         indexes = self.generator.sample(NODE_INDEXES, 2)
         faulty_index = indexes["disk" in pair[1]]
         old_disk = self.cluster.directory / "old"
-        with self.generate_load(episode_index):
+        with self.generate_load(0):
             self.wait_for_commits()
+            wait_until(lambda: self.has_tables(faulty_index), "the tables")
             self.cluster.copy_disk(faulty_index, old_disk)
             # The third store misses commits, so some batches will have a single copy.
             with self.hold_fault(sum(NODE_INDEXES) - sum(indexes), "store kill", old_disk):
@@ -290,6 +292,15 @@ class FaultRun:
         return bool(run_query(self.cluster.urls[index], statement))
 
 
+@contextlib.contextmanager
+def start_run(record: TextIO, generator: random.Random) -> Iterator[FaultRun]:
+    """Each read takes longer than the last, so a run of many episodes is slow."""
+    with create_cluster() as cluster, contextlib.ExitStack() as stack:
+        run = FaultRun(FaultyCluster(cluster, stack), record, generator)
+        run.add_event("cluster")
+        yield run
+
+
 def find_violations(event: dict[str, Any], acknowledged: set[BatchRow]) -> Iterator[str]:
     if event["kind"] == "rows":
         for batch in acknowledged - set(map(tuple, event["batches"])):
@@ -322,7 +333,9 @@ def check_record(path: Path, required_pairs: list[Pair]) -> bool:
     counts: collections.Counter[str] = collections.Counter()
     events = [json.loads(line) for line in path.read_text().splitlines()]
     for event in events:
-        if event["kind"] == "acknowledged":
+        if event["kind"] == "cluster":
+            acknowledged.clear()
+        elif event["kind"] == "acknowledged":
             acknowledged.add(tuple(event["batch"]))
         name = event.get("fault", event["kind"])
         counts[f"{name} with an error" if event.get("exit_code") else name] += 1
@@ -352,16 +365,14 @@ def main() -> int:
     required_pairs = REQUIRED_PAIRS if arguments.pairs else []
     if arguments.command == "run":
         enter_namespaces()
-        with (
-            arguments.record.open("x") as record,
-            create_cluster() as cluster,
-            contextlib.ExitStack() as stack,
-        ):
-            run = FaultRun(FaultyCluster(cluster, stack), record, arguments.seed)
-            for episode_index in range(arguments.episodes):
-                run.run_episode(episode_index)
-            for episode_index, pair in enumerate(required_pairs, start=arguments.episodes):
-                run.run_pair_episode(episode_index, pair)
+        generator = random.Random(arguments.seed)
+        with arguments.record.open("x") as record:
+            with start_run(record, generator) as run:
+                for episode_index in range(arguments.episodes):
+                    run.run_episode(episode_index)
+            for pair in required_pairs:
+                with start_run(record, generator) as run:
+                    run.run_pair_episode(pair)
     return 0 if check_record(arguments.record, required_pairs) else 1
 
 

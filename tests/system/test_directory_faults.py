@@ -301,6 +301,26 @@ def test_page_moved_to_another_parent_stops_before_a_new_one_starts(
         assert not old_clock.now()
 
 
+def test_moved_page_is_out_of_order_if_the_state_directory_was_emptied(tmp_path: Path) -> None:
+    """The documented limit: the new daemon takes this for its first start."""
+    if subprocess.check_output(["stat", "-f", "-c", "%T", tmp_path], text=True) == "tmpfs\n":
+        pytest.skip("the daemon finds a moved directory on tmpfs")
+    with start_scripted_servers(3) as servers:
+        host = Host(tmp_path, get_addresses(servers))
+        stop_in_holdover(host)
+        (tmp_path / "parent").mkdir()
+        old_clock = curlew.Clock(host.runtime_directory.rename(tmp_path / "parent" / "moved"))
+        shutil.rmtree(host.state_directory)
+        for server in servers:
+            server.offset_ns = -2 * 10**9  # Exceeds any delay between the two reads.
+        with host.start_daemon():
+            new_clock = curlew.Clock(host.runtime_directory)
+            wait_until(new_clock.now, "an answer")
+            old_stamp = old_clock.now()
+            assert old_stamp
+            assert wait_until(new_clock.now, "an answer").time_ns < old_stamp.time_ns
+
+
 def test_change_of_counter_keeps_the_order_of_holdover_answers(tmp_path: Path) -> None:
     with start_scripted_servers(3) as servers:
         host = Host(tmp_path, get_addresses(servers))

@@ -38,3 +38,17 @@ def test_full_last_capture_gives_a_warning(
         has_warning = f"{paths[file_count - 1]}: the file ends at a size limit" in result.stderr
         assert has_warning == (min_file_count <= file_count < len(paths))
         paths[file_count - 1].unlink()
+
+
+def test_missing_last_capture_of_a_rotation_by_time_gives_no_warning(tmp_path: Path) -> None:
+    """The documented limit: the copy equals that of a capture that was stopped earlier."""
+    write_history(tmp_path, Block(0, 10))
+    paths = [tmp_path / f"feed_0000{number}_2027011508000{number}.pcap" for number in (1, 2, 3)]
+    for number, path in enumerate(paths, start=1):
+        path.write_bytes(encode_pcap([(EPOCH_NS + number * SECOND_NS, make_frame("x"))]))
+    command = ["curlewctl", "merge", "--max-slew-ppm=10", *paths[:-1]]
+    assert "arning" in run_program(*command).stderr
+    paths[-1].unlink()
+    result = run_program(*command)
+    assert (result.returncode, len(result.stdout.splitlines())) == (0, 3)
+    assert "arning" not in result.stderr

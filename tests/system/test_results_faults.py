@@ -19,9 +19,10 @@ def test_random_overlapping_faults_lose_and_hide_no_batch(tmp_path: Path) -> Non
 
     # The checker must notice an acknowledged batch that no store has.
     planted_event = {"kind": "acknowledged", "time": 0, "batch": ["lost", "0", "0", "1"]}
-    record_path.write_text(json.dumps(planted_event) + "\n" + record_path.read_text())
     failed_read = {"kind": "read", "exit_code": 1, "is_repaired": True, "log": ""}
-    record_path.write_text(json.dumps(failed_read) + "\n" + record_path.read_text())
+    lines = record_path.read_text().splitlines()
+    lines[1:1] = map(json.dumps, (planted_event, failed_read))
+    record_path.write_text("\n".join(lines))
     result = run_program(sys.executable, "-B", script, "check", record_path)
     assert result.returncode == 1
     for text in ("store 0 lacks", "a successful read has", "a read failed after a repair"):
