@@ -126,22 +126,17 @@ class FaultInjector:
         ]
         with self.deletion_lock, pause_processes(process_ids):
             time.sleep(0.2)  # The signal is asynchronous.
-            shutil.copytree(
-                self.fleet.get_disk_path(node),
-                self.fleet.directory / "backup" / node,
-                ignore=shutil.ignore_patterns(".*.next"),
-            )
+            shutil.copytree(self.fleet.get_disk_path(node), self.fleet.directory / "backup" / node)
 
     def replace_disk(self, node: str, restores_backup: bool) -> None:
         fleet = self.fleet
         directory = fleet.get_disk_path(node)
         with self.deletion_lock, fleet.disk_lock:
             if node in HOST_RATES:
-                # The number of the next file stays, so that the batch merge gets distinct names.
-                lost_directory = fleet.directory / "lost" / str(next(fleet.serial_numbers)) / node
-                lost_directory.mkdir(parents=True)
-                for path in set(directory.iterdir()) - set(directory.glob(".*.next")):
-                    path.rename(lost_directory / path.name)
+                lost_directory = fleet.directory / "lost" / str(self.fleet.lost_disk_count) / node
+                lost_directory.parent.mkdir(parents=True)
+                directory.rename(lost_directory)
+                fleet.lost_disk_count += 1
                 for name in fleet.restored_names:
                     (lost_directory / name).unlink(missing_ok=True)
                 paths = fleet.directory.glob(f"backup/{node}/*.stamps") if restores_backup else []
@@ -150,20 +145,20 @@ class FaultInjector:
                 if node in fleet.mergers:
                     fleet.disk_names[node] += "'"
                 shutil.rmtree(directory)
-                directory.mkdir()
+            directory.mkdir()
             if restores_backup:
                 shutil.copytree(fleet.directory / "backup" / node, directory, dirs_exist_ok=True)
 
     def delete_merged_files(self, host: str) -> None:
-        archive = self.fleet.directory / "archive" / host
+        disk_count = self.fleet.lost_disk_count
+        archive = self.fleet.directory / "archive" / str(disk_count) / host
         archive.mkdir(parents=True, exist_ok=True)
-        disk_count = len(list(self.fleet.directory.glob("lost/*")))
         result = run_program(
             *("curlewctl", "list-merged", self.fleet.directory / host, "--source", host),
             *self.fleet.list_merger_options("reader"),
         )
         with self.deletion_lock:
-            if disk_count != len(list(self.fleet.directory.glob("lost/*"))):
+            if disk_count != self.fleet.lost_disk_count:
                 return
             for path in map(Path, result.stdout.splitlines()):
                 if not path.exists():

@@ -59,6 +59,7 @@ class Fleet(contextlib.ExitStack):
         self.manifest_bytes: dict[tuple[str, int], bytes] = {}
         self.reader_runs: dict[str, record.ReaderRun] = {}
         self.time_networks: dict[str, PrivateNetwork] = {}
+        self.lost_disk_count = 0
         self.restored_names: set[str] = set()  # Of the stamp files that the lost host's disk got.
         # A stopped server's port must not be taken by another program.
         address = "127." + ".".join(str(random.SystemRandom().randrange(1, 255)) for _ in range(3))
@@ -268,23 +269,32 @@ class Fleet(contextlib.ExitStack):
     def merge_files(self, name: str, patterns: list[str]) -> record.Array:
         """Returns the batch merge of the files, each in a directory with its host's name."""
         directory = self.directory / name
+        link_paths = []
         for pattern in patterns:
-            for path in self.directory.glob(f"{pattern}/*.stamps"):
+            for path in sorted(self.directory.glob(f"{pattern}/*.stamps")):
                 if (
                     path.parent == self.directory / self.record.lost_host
                     and path.name in self.restored_names
                 ):
                     continue  # Its original is lost or archived.
-                (directory / path.parent.name).mkdir(parents=True, exist_ok=True)
-                (directory / path.parent.name / path.name).hardlink_to(path)
+                host, disk = path.parent.name, path.parent.parent.name
+                # A host's earlier disks reuse the names of its files.
+                is_earlier = (
+                    host == self.record.lost_host
+                    and disk.isdecimal()
+                    and int(disk) < self.lost_disk_count
+                )
+                link_paths.append(Path(disk if is_earlier else "", host, path.name))
+                (directory / link_paths[-1]).parent.mkdir(parents=True, exist_ok=True)
+                (directory / link_paths[-1]).hardlink_to(path)
         result = run_program(
             *("curlewctl", "merge", "--as-served", "--format=npy", "--wide", "--json"),
-            *("--output=events.npy", *(p.relative_to(directory) for p in directory.glob("*/*"))),
+            *("--output=events.npy", *link_paths),
             cwd=directory,
         )
         (directory / "summary.json").write_text(result.stderr)
         summary = json.loads(result.stderr[result.stderr.index("{") :])
-        names = [source["source"] for source in summary["sources"]]
+        names = [source["source"].lstrip("0123456789/") for source in summary["sources"]]
         events = np.load(directory / "events.npy")
         return record.renumber_sources(events, names, self.record.sources)
 
@@ -295,7 +305,7 @@ class Fleet(contextlib.ExitStack):
             np.fromfile(path, record.APPEND_TYPE) for path in self.directory.glob("logs/*.appends")
         ]
         self.record.appends = np.sort(np.concatenate(logs), order="event_id")
-        self.record.batch_events = self.merge_files("batch", ["host?", "archive/*", "lost/*/*"])
+        self.record.batch_events = self.merge_files("batch", ["host?", "archive/*/*", "lost/*/*"])
         if any(self.directory.glob("lost/*/*/*.stamps")):
             self.record.lost_ids = self.merge_files("lost-batch", ["lost/*/*"])["event_id"]
         if self.restored_names:
