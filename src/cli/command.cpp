@@ -256,6 +256,10 @@ void Command::retain_object(std::shared_ptr<void> object) {
   state_->retained_objects.push_back(std::move(object));
 }
 
+void log_message(std::string_view message) {
+  std::fputs(fmt::format("{}\n", message).c_str(), stderr);
+}
+
 int run_program(const std::string& name, const std::string& description, int argc,
                 const char* const* argv, const std::function<void(Command&)>& define_program) {
   ProgramState state;

@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "common/result.h"
@@ -85,6 +86,10 @@ class Command {
   CLI::App* app_;
   ProgramState* state_;
 };
+
+/// Writes a line to standard error. Ignores errors, because a service must continue without its
+/// log, as after the hangup of a terminal or on a full disk.
+void log_message(std::string_view message);
 
 /// Calls `define_program`, parses the arguments, runs the selected action and returns the exit
 /// code. Provides --help and --version.

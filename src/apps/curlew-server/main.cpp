@@ -70,11 +70,6 @@ Result<ServedClock> select_served_clock(const ServerOptions& options) {
   return make_system_clock(settings);
 }
 
-/// Ignores errors: after the hangup of a terminal, the server must continue without its log.
-void log_message(std::string_view message) {
-  std::fputs(fmt::format("{}\n", message).c_str(), stderr);
-}
-
 void reload_keys(const ServerOptions& options, const ReferenceClockFactory& make_reference,
                  NtpServer& server) {
   if (const Result<NtpServerSettings> settings = make_server_settings(options)) {

@@ -72,7 +72,7 @@ Result<> complete_follower_options(FollowArguments& arguments, StreamFormat form
                                                : SourceState::kComplete;
   options.loads_first_revisions = format != StreamFormat::kManifests;
   options.loads_later_revisions = format == StreamFormat::kFrames;
-  options.log_message = [](const std::string& message) { fmt::print(stderr, "{}\n", message); };
+  options.log_message = log_message;
   return {};
 }
 

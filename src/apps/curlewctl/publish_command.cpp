@@ -56,7 +56,7 @@ Result<int> publish_directory(const PublishOptions& options, const GlobalOptions
     }
     for (const std::string& warning : report.warnings) {
       if (std::ranges::find(previous_warnings, warning) == previous_warnings.end()) {
-        fmt::print(stderr, "warning: {}\n", warning);
+        log_message(fmt::format("warning: {}", warning));
       }
     }
     previous_warnings = report.warnings;

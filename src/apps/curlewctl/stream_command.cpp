@@ -55,7 +55,7 @@ Result<> complete_merger_options(StreamArguments& arguments) {
     }
   }
   options.max_memory_size = std::size_t{arguments.max_memory_mib} << 20;
-  options.log_message = [](const std::string& message) { fmt::print(stderr, "{}\n", message); };
+  options.log_message = log_message;
   return {};
 }
 
