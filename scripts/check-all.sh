@@ -30,11 +30,12 @@ start_part promises scripts/check-promises.sh full --seed "$seed"
 start_part planted scripts/check-promises.sh planted --seed "$seed"
 start_part stores /usr/bin/python3 -B tests/system/store_faults.py run \
   "$log_directory/stores.jsonl" --seed "$seed" --episodes 5 --pairs
+start_part stream-planted scripts/check-stream.sh --seed "$seed" --duration 15 --plant
 for value in false true quiet_direction; do
-  for variant in plant host-disk; do
-    start_part "stream-$value-$variant" scripts/check-stream.sh --seed "$((seed += 1))" \
-      --pairs --duration 30 --route-floors "$value" "--$variant"
-  done
+  options=(--pairs --duration 30 --route-floors "$value")
+  start_part "stream-$value" scripts/check-stream.sh --seed "$((seed += 1))" "${options[@]}"
+  start_part "stream-$value-host-disk" scripts/check-stream.sh --seed "$((seed += 1))" \
+    "${options[@]}" --host-disk
 done
 
 exit_code=0

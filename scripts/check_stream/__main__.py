@@ -88,8 +88,8 @@ def run_check(fleet: Fleet, options: argparse.Namespace) -> bool:
     print(f"memory: {record.max_memory_mib:.0f} MiB, recovery: {recovery_s:.0f} s")
     for omission in omissions:
         print(f"MISSING {omission}")
-    for rule, details in violations[:30]:
-        print(f"VIOLATION of {rule}: {details}")
+    for rule, count in Counter(rule for rule, _ in violations).items():
+        print(f"VIOLATION of {rule}, first of {count}: {dict(reversed(violations))[rule]}")
     plants = list(check_plants(record)) if options.plant and not violations else []
     for rule, is_caught in plants:
         print(f"planted violation of {rule}: {'caught' if is_caught else 'MISSED'}")

@@ -4,13 +4,14 @@ import contextlib
 import random
 import resource
 import shutil
+import subprocess
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from fault_pairs import FaultPeriod
-from programs import pause_processes, run_program, wait_until
+from programs import pause_processes, start_program, wait_until
 
 from check_stream.fleet import DAEMONS, HOST_RATES, SERIES, Fleet
 
@@ -149,18 +150,26 @@ class FaultInjector:
             if restores_backup:
                 shutil.copytree(fleet.directory / "backup" / node, directory, dirs_exist_ok=True)
 
-    def delete_merged_files(self, host: str) -> None:
+    def delete_merged_files(self, host: str, is_cancelled: Callable[[], bool]) -> None:
         disk_count = self.fleet.lost_disk_count
         archive = self.fleet.directory / "archive" / str(disk_count) / host
         archive.mkdir(parents=True, exist_ok=True)
-        result = run_program(
+        with start_program(
             *("curlewctl", "list-merged", self.fleet.directory / host, "--source", host),
             *self.fleet.list_merger_options("reader"),
-        )
+            stdout=subprocess.PIPE,
+            stderr=subprocess.DEVNULL,
+        ) as process:
+            output = None
+            while output is None:
+                if is_cancelled():
+                    return
+                with contextlib.suppress(subprocess.TimeoutExpired):
+                    output, _ = process.communicate(timeout=1)
         with self.deletion_lock:
             if disk_count != self.fleet.lost_disk_count:
                 return
-            for path in map(Path, result.stdout.splitlines()):
+            for path in map(Path, output.splitlines()):
                 if not path.exists():
                     self.fleet.record.absent_listed_files.append(str(path))
                 elif host == self.fleet.record.lost_host and path.name in self.fleet.restored_names:

@@ -19,7 +19,14 @@ from check_promises.record import Recorder
 from check_promises.workload.configuration import Configuration, make_server_tables
 from check_promises.workload.private_network import HONEST_DELAY_US, PrivateNetwork
 from check_promises.workload.session import Session
-from programs import PROGRAM_DIRECTORY, Process, find_free_port, run_program, start_program
+from programs import (
+    PROGRAM_DIRECTORY,
+    Process,
+    find_free_port,
+    run_program,
+    start_program,
+    wait_until,
+)
 from stream_servers import build_server_block, get_client_options, make_certificates, start_nginx
 
 from check_stream import record
@@ -93,6 +100,8 @@ class Fleet(contextlib.ExitStack):
         for node in self.addresses:
             (self.directory / node).mkdir()
         for name in self.process_names:
+            if name in self.reader_names:  # A reader exits if it finds no merger at its start.
+                wait_until(lambda: any(self.directory.glob("merger?/status")), "a merger's status")
             self.start_process(name)
 
     def start_daemons(self) -> None:

@@ -2,6 +2,7 @@
 
 import ctypes
 import dataclasses
+import functools
 import io
 import json
 import struct
@@ -77,6 +78,11 @@ class Record:
     absent_listed_files: list[str] = dataclasses.field(default_factory=list)
     max_memory_mib: float = 0
     unexpected_exits: list[str] = dataclasses.field(default_factory=list)
+
+    @functools.cached_property
+    def appended_ids(self) -> Array:
+        """A search in the field itself would copy it each time."""
+        return self.appends["event_id"].copy()
 
 
 def decode_manifest(data: bytes) -> Manifest:

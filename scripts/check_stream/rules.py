@@ -21,7 +21,7 @@ def get_sort_times(events: Array) -> Array:
 
 
 def find_appends(record: Record, events: Array) -> Array:
-    indexes = np.searchsorted(record.appends["event_id"], events["event_id"])
+    indexes = np.searchsorted(record.appended_ids, events["event_id"])
     appends: Array = record.appends[np.minimum(indexes, len(record.appends) - 1)]
     return appends
 

@@ -68,7 +68,9 @@ class Schedule:
             def delete_files() -> None:
                 while concurrent.futures.wait(futures, timeout=1).not_done:
                     for host in HOST_RATES:
-                        self.injector.delete_merged_files(host)
+                        self.injector.delete_merged_files(
+                            host, lambda: all(future.done() for future in futures)
+                        )
 
             all_futures = [*futures, executor.submit(delete_files)]
             timeout_s = 0.1

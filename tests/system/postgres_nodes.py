@@ -95,8 +95,9 @@ class Cluster:
         for index in NODE_INDEXES:
             self.resume_node(index)
         if not self.urls:
-            output = run_program(SCRIPT, "urls", *self.script_options).stdout
-            self.urls = [line.removeprefix("--results=") for line in output.splitlines()]
+            result = run_program(SCRIPT, "urls", *self.script_options, "--timeout=300")
+            assert result.returncode == 0, result.stderr
+            self.urls = [line.removeprefix("--results=") for line in result.stdout.splitlines()]
         wait_until(
             lambda: all(run_program(PSQL, url, "-Xwc", "").returncode == 0 for url in self.urls),
             "three running servers",

@@ -20,21 +20,25 @@ _DAEMON_FAULT_COUNT = 6
 def measure_overload(
     host: Host,
     queued_server_count: int = 2,
+    service_time_ms: int = _SERVICE_TIME_MS,
     settling_duration_s: float = _SETTLING_DURATION_S,
     measured_duration_s: float = _MEASURED_DURATION_S,
 ) -> None:
     """Records the requests to two overloaded and two idle servers.
 
-    A plant sets `queued_server_count`, the number of servers whose replies really wait.
+    `queued_server_count` is the number of servers whose replies really wait.
     """
     host.configuration.top_level_keys["poll_interval"] = f"{_POLL_INTERVAL_MS}ms"
     configuration_steps.declare_honest_delays(host)
     steps.serve_time(host, settling_duration_s / 2)
-    _start_overload(host, queued_server_count)
+    _start_overload(host, queued_server_count, service_time_ms)
     host.session.sleep(settling_duration_s)
     conditions = host.network.conditions
     start_s, initial_counts = time.monotonic(), list(conditions.request_counts)
     host.session.sleep(measured_duration_s)
+    host.session.wait_until(
+        lambda: conditions.request_counts[0] > initial_counts[0], "a poll of an overloaded server"
+    )
     counts = [
         conditions.request_counts[index] - initial_counts[index] for index in range(HONEST_COUNT)
     ]
@@ -42,10 +46,11 @@ def measure_overload(
         "overload",
         host.name,
         duration_s=time.monotonic() - start_s,
-        service_time_s=_SERVICE_TIME_MS / 1000,
+        service_time_s=service_time_ms / 1000,
         poll_interval_s=_POLL_INTERVAL_MS / 1000,
         overloaded_request_counts=counts[:2],
         other_request_counts=counts[2:],
+        other_late_reply_counts=conditions.late_reply_counts[2:HONEST_COUNT],
     )
     conditions.overloaded_server_count = 0
 
@@ -59,10 +64,10 @@ def _disturb_during_overload(host: Host) -> None:
     host.network.conditions.overloaded_server_count = 0
 
 
-def _start_overload(host: Host, server_count: int) -> None:
+def _start_overload(host: Host, server_count: int, service_time_ms: int = _SERVICE_TIME_MS) -> None:
     host.add_fault("server overload")
     conditions = host.network.conditions
-    conditions.service_time_ms = _SERVICE_TIME_MS
+    conditions.service_time_ms = service_time_ms
     conditions.overloaded_server_count = server_count
 
 

@@ -56,7 +56,11 @@ def _set_page_back(host: Host) -> None:
 
 
 _hide_overload = partial(
-    overload.measure_overload, queued_server_count=0, settling_duration_s=2, measured_duration_s=15
+    overload.measure_overload,
+    queued_server_count=0,
+    service_time_ms=10**6,
+    settling_duration_s=2,
+    measured_duration_s=5,
 )
 _lose_state = partial(steps.reboot_host, change_disk=steps.delete_state)
 
