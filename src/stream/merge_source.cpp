@@ -223,7 +223,7 @@ bool MergeSource::read_packed_events() {
   if (consumed_count_ < buffer_.events.size() || !spilled_runs_.is_empty() || has_reader_ended_) {
     return false;
   }
-  stamp_format::PackedEvents events = packed_.make_events();
+  stamp_format::PackedEvents& events = packed_.get_staged_events();
   if (!reader_->read_packed_events(events)) {
     return false;
   }
@@ -247,7 +247,7 @@ bool MergeSource::read_packed_events() {
     outside_ends_.latest_before.add_end(latest_ns, 0);
     summary.slice_predecessor = SlicePredecessor::kTimed;
   }
-  packed_.push_packed(std::move(events), begin_index, end_index);
+  packed_.push_staged_events(begin_index, end_index);
   return true;
 }
 

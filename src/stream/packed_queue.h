@@ -37,20 +37,19 @@ struct EventRun {
   std::size_t skip_events_until(std::int64_t max_time_ns);
 };
 
-/// A FIFO queue of packed events in time order. Index 0 is its front.
+/// A FIFO queue of packed events in time order. Index 0 is its front. Consecutive small blocks
+/// share a chunk, because each chunk costs an allocation and cache misses.
 class PackedQueue {
  public:
   /// `pool` must outlive the queue.
-  explicit PackedQueue(std::pmr::memory_resource& pool) : pool_(&pool) {}
+  explicit PackedQueue(std::pmr::memory_resource& pool)
+      : staged_{.words = std::pmr::vector<std::uint64_t>(&pool)} {}
 
-  /// Returns an empty object that allocates from the pool.
-  [[nodiscard]] stamp_format::PackedEvents make_events() const {
-    return {.words = std::pmr::vector<std::uint64_t>(pool_)};
-  }
+  /// Returns the object that the caller overwrites before push_staged_events().
+  [[nodiscard]] stamp_format::PackedEvents& get_staged_events() { return staged_; }
 
-  /// Appends the events of `events` in [begin_index, end_index).
-  void push_packed(stamp_format::PackedEvents events, std::size_t begin_index,
-                   std::size_t end_index);
+  /// Appends the staged events in [begin_index, end_index). Invalidates earlier runs.
+  void push_staged_events(std::size_t begin_index, std::size_t end_index);
   /// Appends a prefix of `events`, which have no text, and returns its size. It ends where packing
   /// is impossible or does not pay.
   [[nodiscard]] std::size_t push_events(std::span<const StampedEvent> events);
@@ -73,8 +72,10 @@ class PackedQueue {
   };
 
   [[nodiscard]] const Chunk& find_chunk(std::size_t number) const;
+  /// Copies a prefix of the staged events in [begin_index, end_index), and returns its size.
+  [[nodiscard]] std::size_t extend_last_chunk(std::size_t begin_index, std::size_t end_index);
 
-  std::pmr::memory_resource* pool_;
+  stamp_format::PackedEvents staged_;  ///< Keeps at most a small block's memory between pushes.
   std::vector<Chunk> chunks_;
   std::size_t begin_number_ = 0;
   std::size_t end_number_ = 0;
