@@ -7,7 +7,7 @@
 namespace curlew {
 namespace {
 
-TEST(PairPolicyTest, LongRoundTripsSuspendPairsAndLeaveTheMeanGainUnchanged) {
+TEST(PairPolicyTest, DetourSuspendsPairsAndLeavesTheMeanGainUnchanged) {
   std::mt19937 random_engine(1);
   const auto draw_us = [&](double min_us, double max_us) {
     return std::uniform_real_distribution(min_us, max_us)(random_engine);
@@ -22,7 +22,8 @@ TEST(PairPolicyTest, LongRoundTripsSuspendPairsAndLeaveTheMeanGainUnchanged) {
       const double long_round_trip_us = draw_us(2000, 5000);
       const double other_round_trip_us = draw_us(200, 5000);
       policy.record_round_trip(long_round_trip_us);
-      ASSERT_FALSE(policy.is_beneficial());
+      // The first 15 long round trips may be spikes of a queue.
+      ASSERT_EQ(policy.is_beneficial(), gain_us > 4 && pair_index < 15);
       if (gain_us > 4) {
         policy.add_pair(other_round_trip_us, long_round_trip_us);
       } else {
