@@ -102,6 +102,17 @@ TEST_F(RequestLimiterTest, ShortDetourCostsNothingWithoutEvidenceOfLoad) {
   EXPECT_EQ(get_rate(), 10);
 }
 
+TEST_F(RequestLimiterTest, IdleServerIsShedOnlyBehindAQueueLongerThanASwitchBuffer) {
+  server_load = ServerLoad::kIdle;
+  demand = 8;
+  add_replies(20, 100us);
+  add_replies(20, 15ms);
+  EXPECT_EQ(get_rate(), 10);
+  add_replies(20, 100us);
+  add_replies(2, 25ms);
+  EXPECT_EQ(get_rate(), 5);
+}
+
 TEST_F(RequestLimiterTest, PromptRepliesOfAnIdleServerRestoreOnlyTheRegularRate) {
   server_load = ServerLoad::kIdle;
   residence_time = 50us;

@@ -24,6 +24,8 @@ constexpr double kMinIncreaseShare = 0.25;
 /// gap to the power of 1.5, so each halving of the rate makes jitter less likely to cause another.
 constexpr double kGrowthThresholdS = 5e-3;
 constexpr double kMinGrowthThresholdS = 1e-3;
+/// For a server that was measured idle: more than the buffer of a switch.
+constexpr double kIdleGrowthThresholdS = 20e-3;
 /// Requests that are closer leave time to wait for a second late reply.
 constexpr double kMaxConfirmationGapS = 0.3;
 /// A later reply met a queue, so it ends a burst.
@@ -63,10 +65,12 @@ constexpr double kMinGapShare = 0.9;
 /// shows it. With requests this many round trips apart, it drains at any load.
 constexpr double kMinGapRoundTripCount = 2;
 
-/// Without evidence of load, a small growth is more likely a change of route than a queue.
-double compute_growth_threshold_s(double gap_s, bool has_load_evidence) {
+/// The less likely the server is to be busy, the more likely a small growth is the network's.
+double compute_growth_threshold_s(double gap_s, bool has_load_evidence, ServerLoad server_load) {
+  const double first_threshold_s =
+      server_load == ServerLoad::kIdle ? kIdleGrowthThresholdS : kGrowthThresholdS;
   return select_max(kGrowthThresholdS * gap_s * std::sqrt(gap_s),
-                    has_load_evidence ? kMinGrowthThresholdS : kGrowthThresholdS);
+                    has_load_evidence ? kMinGrowthThresholdS : first_threshold_s);
 }
 
 }  // namespace
@@ -115,9 +119,10 @@ void RequestLimiter::update_rate(const ReplyTiming& reply, double demand, Durati
   const bool has_load_evidence =
       overloaded_reply_count_ > 0 || reply.server_load == ServerLoad::kBusy;
   // A queue that the server reports is not the network's jitter, and its buffer may be short.
-  const double growth = measure_delay_growth(delay_s, gap_s) /
-                        (is_queue_reported ? kMinGrowthThresholdS
-                                           : compute_growth_threshold_s(gap_s, has_load_evidence));
+  const double growth =
+      measure_delay_growth(delay_s, gap_s) /
+      (is_queue_reported ? kMinGrowthThresholdS
+                         : compute_growth_threshold_s(gap_s, has_load_evidence, reply.server_load));
   // A request from before the last halving shows the load that caused it.
   if ((growth > 1 || (is_queue_reported && lossy_reply_count_ > 0)) &&
       reply.send_time >= last_halving_time_) [[unlikely]] {

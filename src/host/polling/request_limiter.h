@@ -31,8 +31,8 @@ struct ReplyTiming {
 /// gives, or as a queue that the server reports after a lost request, as a full buffer gives. So a
 /// constant delay of any size, loss by itself and the replies of other servers never halve the
 /// rate. The evidence of load is a recent halving, or ServerLoad::kBusy. With
-/// ServerLoad::kIdle the halving was probably due to the network, so each prompt reply raises a
-/// rate of under 1 by kIdleRateIncrease.
+/// ServerLoad::kIdle a growth is probably the network's, so the first halving needs a larger one,
+/// and each prompt reply raises a rate of under 1 by kIdleRateIncrease.
 class RequestLimiter {
  public:
   static constexpr double kRateIncrease = 0.05;
