@@ -8,7 +8,6 @@
 #include <thread>
 
 #include "common/duration_text.h"
-#include "common/text.h"
 #include "merger/record_codec.h"
 #include "merger/slice_store.h"
 
@@ -69,11 +68,7 @@ Result<std::unique_ptr<MergerSet>> MergerSet::create(const std::vector<std::stri
                         .is_remote = location.find("://") != std::string::npos,
                         .is_own = own_index == set->mergers_.size()};
     if (merger.is_remote) {
-      CURLEW_RETURN_IF_ERROR(check_http_url(location));
-      if (!to_lower_case(location).starts_with("https:") &&
-          !(credentials.password_path.empty() && credentials.token_path.empty())) {
-        return make_input_error("--merger {}: a password or a token needs an https URL", location);
-      }
+      CURLEW_RETURN_IF_ERROR(check_http_url(location, credentials));
     }
     if (location.empty() || !known_locations.insert(merger.location).second) {
       return make_input_error("--merger \"{}\" is empty or is given twice", location);

@@ -54,6 +54,10 @@ SliceRange SliceScheduler::get_released_slices() const {
   return {status_.first_slice, released_end_};
 }
 
+std::int64_t SliceScheduler::count_recent_slices() const {
+  return 2 * options_.takeover_timeout_ns / options_.grid.length_ns + 1;
+}
+
 void SliceScheduler::begin_run() {
   // While this merger was down, its peers have taken over its slices, except the most recent ones.
   std::optional<std::int64_t> peer_slice;
@@ -62,10 +66,9 @@ void SliceScheduler::begin_run() {
       peer_slice = std::min(peer_slice.value_or(kStreamLimit), peer.status->next_slice);
     }
   }
-  const std::int64_t lookback = 2 * options_.takeover_timeout_ns / options_.grid.length_ns + 1;
-  start_slice_ = std::min(
-      options_.slices.end,
-      std::max({status_.first_slice, options_.resumed_slice, peer_slice.value_or(0) - lookback}));
+  start_slice_ =
+      std::min(options_.slices.end, std::max({status_.first_slice, options_.resumed_slice,
+                                              peer_slice.value_or(0) - count_recent_slices()}));
   released_end_ = start_slice_;
   get_queue(JobKind::kCheck).insert_range(get_released_slices());
 }
@@ -125,7 +128,10 @@ void SliceScheduler::update_availability() {
     if (std::exchange(peer.is_available, is_available) != is_available) {
       get_queue(JobKind::kCheck).insert_range(get_released_slices());
       if (!is_available) {
-        get_queue(JobKind::kNew).insert_range({std::max(next_slice, start_slice_), released_end_});
+        // Its latest slices may have no copy yet, and readers wait for them first.
+        get_queue(JobKind::kNew)
+            .insert_range(
+                {std::max(next_slice - count_recent_slices(), start_slice_), released_end_});
       }
     }
   }

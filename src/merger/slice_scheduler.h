@@ -103,6 +103,8 @@ class SliceScheduler {
   [[nodiscard]] SliceSet& get_queue(JobKind kind) { return queues_[static_cast<int>(kind)]; }
   [[nodiscard]] std::int64_t get_first_retained_slice() const;
   [[nodiscard]] SliceRange get_released_slices() const;
+  /// Returns how many slices before a merger's next one a takeover or a restart treats as new.
+  [[nodiscard]] std::int64_t count_recent_slices() const;
   /// Returns the number of available mergers that precede this one for the slice.
   [[nodiscard]] std::uint32_t get_rank(std::int64_t slice_index) const;
   [[nodiscard]] std::optional<std::int64_t> take_slice(JobKind kind);

@@ -279,9 +279,12 @@ class DirectoryPublisher final : public StampPublisher {
     if (page) {
       std::swap(gap.begin_ns, gap.end_ns);
       for (const auto& [id, indexed] : page->files) {
-        const StreamInterval cells = get_cell_interval(indexed.entries.front().cell_number,
-                                                       indexed.entries.back().cell_number);
-        gap = {std::min(gap.begin_ns, cells.begin_ns), std::max(gap.end_ns, cells.end_ns)};
+        for (const IndexEntry& entry : indexed.entries) {
+          if (entry.end_offset != 0) {  // The mark of a writer's death has no events to lose.
+            const StreamInterval cell = get_cell_interval(entry.cell_number, entry.cell_number);
+            gap = {std::min(gap.begin_ns, cell.begin_ns), std::max(gap.end_ns, cell.end_ns)};
+          }
+        }
       }
     }
     index_.add_gap(gap);

@@ -59,6 +59,9 @@ TEST_F(SliceSchedulerTest, TakesAnEqualShareOfAPeerThatIsDeadStalledCutOffOrMisc
       [](MergerStatus& status) { status.merger_count = 5; }};
   for (const auto& fault : faults) {
     const std::int64_t next_slice = kGrid.get_slice_index(now_ns_);
+    for (std::int64_t slice = kFirstSlice; slice < next_slice; ++slice) {
+      merged_slices_.insert(slice);  // By its owner, before the fault.
+    }
     const auto stop_peer = [&](MergerStatus& status) {
       status.next_slice = next_slice;
       fault(status);
@@ -66,6 +69,21 @@ TEST_F(SliceSchedulerTest, TakesAnEqualShareOfAPeerThatIsDeadStalledCutOffOrMisc
     EXPECT_THAT(run_ticks(240, stop_peer), testing::ElementsAre(12, 4, 0, 0));
     EXPECT_THAT(run_ticks(60, [](MergerStatus&) {}), testing::ElementsAre(3, 0, 0, 0));
   }
+}
+
+TEST_F(SliceSchedulerTest, TakeoverTreatsThePeersLastStoredSliceAsNew) {
+  // Merger 1 owns this slice, and merger 0 holds its copy.
+  std::int64_t slice = kFirstSlice + 1;
+  while (get_preferred_merger(slice, 1, 4) != 0) {
+    slice += 4;
+  }
+  run_ticks(static_cast<int>(slice + 2 - kFirstSlice) * 5, [](MergerStatus&) {});
+  ASSERT_FALSE(merged_slices_.contains(slice));
+  run_ticks(20, [slice](MergerStatus& status) {
+    status.heartbeat_count = 0;
+    status.next_slice = slice + 1;
+  });
+  EXPECT_TRUE(merged_slices_.contains(slice));
 }
 
 TEST(SliceSchedulerFairnessTest, RestartedMergerChecksEverySliceDespiteEndlessRevisionsAndChecks) {

@@ -375,6 +375,27 @@ TEST_F(PublisherTest, PagesOfDeletedFilesBecomeAGap) {
       get_path("curlew-index") / format_page_name(get_page_number(get_cell_number(kStartNs)))));
 }
 
+TEST_F(PublisherTest, DeletedFileOfAWriterThatDiedWhileIdleLeavesNoGapAtItsDeath) {
+  {
+    ManualWriter writer(get_path("feed.stamps"));
+    write_seconds(writer, 0, 1);
+    writer.record_progress(get_time_ns(10.5));
+    publish(get_time_ns(11));
+  }
+  ManualWriter other(get_path("other.stamps"));
+  write_seconds(other, 100, 100);
+  other.finish_series();
+  publish(get_time_ns(200));
+  publish(get_time_ns(200));
+  ASSERT_THAT(list_interval(get_second(10)).unfinished_file_names, ElementsAre("feed.stamps"));
+  std::filesystem::remove(get_path("feed.stamps"));
+  for (int update = 0; update < 100; ++update) {
+    publish(get_time_ns(200));
+  }
+  EXPECT_TRUE(list_interval(get_second(1)).has_gap);
+  EXPECT_FALSE(list_interval(get_second(10)).has_gap);
+}
+
 TEST_F(PublisherTest, UnreadableFileHoldsTheWatermark) {
   publish(get_time_ns(1));
   directory_.write_file("old.stamps", std::string(200, 'x'));
