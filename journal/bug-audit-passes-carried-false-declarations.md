@@ -1,6 +1,6 @@
 # The audit passed carried answers that rested on false declarations
 
-- **Found by** the reviewer of changed tests, who ran the audit's tests with `route_floors = true`. It was shown in virtual time only.
+- **Found by** a model's review of changed tests, which ran the audit's tests with `route_floors = true`. It was shown in virtual time only.
 - **Showed as** up to 170 s of wrong answers with the grade `route_compensated`, which passes. More than f declarations were false and later
   disproved, but a reload or an earlier disproof had left only f of them in use.
 - **Cause.** The audit ended the contradicted period at the next fresh segment. A carried segment is fresh, but its end comes from an earlier proof.

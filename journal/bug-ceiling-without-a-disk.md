@@ -2,7 +2,7 @@
 
 **Status:** closed by the setting `durable_ceiling`, and a tested limit without it; see [the guards](clock-guards.md).
 
-- **Found by** the model reviewer of the promises, by reading.
+- **Found by** a model's review of the promises, by reading.
 - **Shows as** answers that repeat earlier times. It needs all three of: over 30 s of answers without a durable save (a failed disk,
   a dead daemon in holdover, or a state directory that cannot be looked up at the next start), a reboot, and more than f servers that
   are then behind by more than the downtime.

@@ -2,7 +2,7 @@
 
 **Status:** a tested limit, with an upgrade step.
 
-- **Found by** the model reviewer of the deletion protocol.
+- **Found by** a model's review of the deletion protocol.
 - **Shows as** answers within their bounds, but not ordered with those of a new page, for up to 141 s. It needs a process that still
   has the 0.1.0 library loaded, and a page that is deleted while no daemon runs.
 - **Cause.** That library makes no system call while it has answers.

@@ -2,7 +2,7 @@
 
 **Status:** fixed by `max_forward_jump`; under a hypervisor its default of 1,000 s is a tested limit. See [the guards](clock-guards.md).
 
-- **Found by** the model reviewer of the promises, by reading.
+- **Found by** a model's review of the promises, by reading.
 - **Shows as** wrong answers, with a `contradiction` alarm at each step, when more than f servers step ahead by under 1,000 s at a time,
   or by under 90 days during a reboot. After their repair the host is `behind_served_time` until an operator consents.
 - **Cause.** The host follows a quorum wherever its own counter may have stopped.

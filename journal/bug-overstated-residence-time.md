@@ -1,6 +1,6 @@
 # Successive liars disprove every true declaration
 
-**Found by** a model reviewer of inherited bounds. A server that reports a residence time 100 us too long makes its round trip
+**Found by** a model's review of inherited bounds. A server that reports a residence time 100 us too long makes its round trip
 shorter than the declared sum. The host disproved the declaration until an operator edited it. Liars that took turns, never more
 than two in 3 minutes, so ended the 50 us bound for good.
 

@@ -1,6 +1,6 @@
 # Four request rates miss the limits that their tests first had (open)
 
-- **Found by** the reviewer of changed tests. Earlier releases had moved these limits to follow the code.
+- **Found by** a model's review of changed tests. Earlier releases had moved these limits to follow the code.
 - **Cause.** The [rate controller](poll-rate.md) replaced a choice between one and eight requests a second. No answer is wrong, and
   the rates are those of [the manual](../docs/reference/polling.md#poll-rate).
 

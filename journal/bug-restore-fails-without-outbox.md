@@ -1,6 +1,6 @@
 # The documented restore fails if there is no outbox
 
-- **Found by** a model reviewer of the manual.
+- **Found by** a model's review of the manual.
 - **Showed as** exit code 2 from the restore of a SQLite store, although every batch was delivered.
 - **Cause.** The shell passed the unmatched pattern `curlew-outbox-*.db` as a file name. The PostgreSQL restore had the same mistake.
 - **Fix.** The commands use `nullglob` and `find`. `deliver` still reports a missing file, so a mistyped name of a backup fails.
