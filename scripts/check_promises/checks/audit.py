@@ -7,6 +7,9 @@ from check_promises.checks.ground_truth import GroundTruth
 from check_promises.checks.verdict import Verdict
 from check_promises.record import Event, Record, Window, sort_answers
 
+# The time and the ends are rounded separately, so a growing bound alternates between two values.
+_ROUNDING_NS = 1
+
 
 def check_audits(record: Record, truth: GroundTruth, verdict: Verdict) -> None:
     counts: Counter[str] = Counter()
@@ -41,7 +44,7 @@ def _check_audit(
     for answer in sort_answers(windows):
         if _is_passed(audit, "served", answer.earliest_ns, answer.latest_ns):
             counts["served"] += 1
-            if answer.bound_ns > audit["tolerance_ns"]:
+            if answer.bound_ns > audit["tolerance_ns"] + _ROUNDING_NS:
                 yield "audit_served", f"the bound is {answer.bound_ns} ns in {answer}"
         if _is_passed(audit, "refined", answer.earliest_ns, answer.latest_ns):
             counts["refined"] += answer.bound_ns > audit["tolerance_ns"]

@@ -191,6 +191,16 @@ HOST_PLANS = (
         "protocol",
         [partial(steps.serve_time, duration_s=40), steps.terminate_daemon],
     ),
+    *(
+        HostPlan(
+            f"holdover-{name}",
+            "edge",
+            [steps.exhaust_holdover],
+            route_floors=ROUTE_FLOORS[name],
+            repeats_steps=False,
+        )
+        for name in ("carried", "quiet")
+    ),
     HostPlan("holdover", "opposite", [steps.exhaust_holdover], rate_ppm=-90),
     HostPlan(
         "failing-disk",

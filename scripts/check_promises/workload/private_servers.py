@@ -56,14 +56,21 @@ class Responder:
                 wait_s = max(0, self._idle_times_s[server] - now_s)
                 self._idle_times_s[server] = now_s + wait_s + conditions.service_time_ms / 1000
                 receive_ns += 0 if conditions.stamps_on_arrival else round(wait_s * 1e9)
-        arguments = (listener, server, packet, receive_ns, client)
-        self.scheduler.enter(wait_s, 0, self._answer_request, arguments)
+        delays_us = self._draw_delays_us(server, client[1], receive_ns / 1e9)
+        arguments = (listener, server, packet, receive_ns, client, delays_us)
+        self.scheduler.enter(wait_s + sum(delays_us) / 1e6, 0, self._answer_request, arguments)
 
     def _answer_request(
-        self, listener: socket.socket, server: Server, packet: Packet, receive_ns: int, client: Any
+        self,
+        listener: socket.socket,
+        server: Server,
+        packet: Packet,
+        receive_ns: int,
+        client: Any,
+        delays_us: tuple[float, float],
     ) -> None:
         """The timestamps show the drawn delays. Any further wait counts as residence time."""
-        forward_us, reverse_us = self._draw_delays_us(server, client[1], receive_ns / 1e9)
+        forward_us, reverse_us = delays_us
         # A slew of the system clock shortens a sleep.
         while (
             remaining_ns := receive_ns - read_true_ns() + int(1000 * (forward_us + reverse_us))
