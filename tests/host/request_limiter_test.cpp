@@ -102,14 +102,14 @@ TEST_F(RequestLimiterTest, ShortDetourCostsNothingWithoutEvidenceOfLoad) {
   EXPECT_EQ(get_rate(), 10);
 }
 
-TEST_F(RequestLimiterTest, IdleServerIsShedOnlyBehindAQueueLongerThanASwitchBuffer) {
+TEST_F(RequestLimiterTest, IdleServerNeedsALargerGrowthForItsFirstHalving) {
   server_load = ServerLoad::kIdle;
   demand = 8;
   add_replies(20, 100us);
-  add_replies(20, 15ms);
+  add_replies(20, 9ms);
   EXPECT_EQ(get_rate(), 10);
   add_replies(20, 100us);
-  add_replies(2, 25ms);
+  add_replies(2, 11ms);
   EXPECT_EQ(get_rate(), 5);
 }
 

@@ -32,7 +32,7 @@ class ServerLoadTest : public testing::TestWithParam<Duration> {
                               .server_receive = UnixTime{receive},
                               .server_transmit = UnixTime{transmit},
                               .counter_receive = to_counter(transmit + draw_link_delay())},
-                             kRate, forward_queue_mean > 0us);
+                             kRate, is_polled_faster_behind_queue && forward_queue_mean > 0us);
       highest_count = std::max(highest_count, estimator.get_max_poll_count());
     }
     return highest_count;
@@ -53,6 +53,7 @@ class ServerLoadTest : public testing::TestWithParam<Duration> {
   Duration standing_delay{};
   Duration wakeup_delay{};
   double bound_us = 1000;
+  bool is_polled_faster_behind_queue = true;
   std::mt19937 random_engine{1};
 };
 
@@ -90,6 +91,14 @@ TEST_P(FastServerLoadTest, MostHostsSuspectLoadOnlyIfThereIsAny) {
   };
   EXPECT_LT(count_suspecting_hosts(0.02), 20);
   EXPECT_GT(count_suspecting_hosts(0.5), 180);
+}
+
+TEST_P(FastServerLoadTest, LightForwardQueueDoesNotMakeAnIdleServerBusy) {
+  is_polled_faster_behind_queue = false;
+  add_exchanges(3000, 0.02);
+  ASSERT_EQ(estimator.get_load(), ServerLoad::kIdle);
+  add_exchanges(1800, 0.02, 70us);
+  EXPECT_EQ(estimator.get_load(), ServerLoad::kIdle);
 }
 
 TEST_P(ServerLoadTest, NetworkQueueIsNotTakenForLoad) {

@@ -24,8 +24,9 @@ constexpr double kMinIncreaseShare = 0.25;
 /// gap to the power of 1.5, so each halving of the rate makes jitter less likely to cause another.
 constexpr double kGrowthThresholdS = 5e-3;
 constexpr double kMinGrowthThresholdS = 1e-3;
-/// For a server that was measured idle: more than the buffer of a switch.
-constexpr double kIdleGrowthThresholdS = 20e-3;
+/// For a server that was measured idle: above the jitter of a congested link. A higher value
+/// lengthens the first queue of a fleet that exceeds the capacity only with extra polls.
+constexpr double kIdleGrowthThresholdS = 10e-3;
 /// Requests that are closer leave time to wait for a second late reply.
 constexpr double kMaxConfirmationGapS = 0.3;
 /// A later reply met a queue, so it ends a burst.

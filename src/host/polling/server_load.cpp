@@ -23,6 +23,10 @@ constexpr double kServiceTimesPerLateExcess = 6;
 constexpr double kMinLateExcessNs = 150e3;
 /// Above this share of late round trips, the network's queue hides the server's.
 constexpr double kMaxLateShare = 0.3;
+/// A fast server's queue is much shorter than the network's, so even a light one in the network
+/// would pass for load. After kSettledSampleCount samples, only a quiet path adds more.
+constexpr double kMaxFastServerLateShare = 0.05;
+constexpr int kSettledSampleCount = 1024;
 /// The lowest round trip rises by this much for each exchange, to follow a longer route.
 constexpr double kRoundTripRiseNs = 250;
 
@@ -77,8 +81,12 @@ void ServerLoadEstimator::add_exchange(const Exchange& exchange, Rate rate, bool
   previous_ = exchange;
 
   // The selection uses only earlier exchanges, so it does not bias the counts.
+  const double max_late_share =
+      sample_count_ >= kSettledSampleCount && service_time_ns_ <= kFastServiceTimeNs
+          ? kMaxFastServerLateShare
+          : kMaxLateShare;
   const bool is_sample =
-      late_share_ <= kMaxLateShare && !(is_polled_faster && is_measured_ && max_poll_count_ > 1);
+      late_share_ <= max_late_share && !(is_polled_faster && is_measured_ && max_poll_count_ > 1);
   update_late_share(to_nanoseconds(exchange.counter_receive - exchange.counter_send) -
                     residence_ns);
 
