@@ -233,14 +233,12 @@ TEST_F(HttpSourceTest, TimeoutLeavesTheConnectionOpen) {
 }
 
 TEST(SourceLocationTest, RefusesUnsafeUrlsWithoutQuotingThem) {
-  const TemporaryDirectory directory;
   for (const std::string url : {"https://user:secret@host/", "ftp://secret/",
                                 "https://host/?secret", "https://secret:port/"}) {
     EXPECT_THAT(SourceSet::create({url}, {}).error().message, testing::Not(HasSubstr("secret")))
         << url;
   }
-  const HttpCredentials credentials{.password_path =
-                                        directory.write_file("password", "user:secret\n")};
+  const HttpCredentials credentials{.user_and_password = "user:secret"};
   EXPECT_THAT(SourceSet::create({"http://host/"}, {credentials}).error().message,
               HasSubstr("needs an https URL"));
 }

@@ -117,7 +117,8 @@ def test_hosts_without_time_daemon_or_exporter_keep_their_site(tmp_path: Path) -
         stop_process(daemon)
         assert wait_for_cause("daemon_down", "--prometheus", url)["since"]
         wait_for_cause("daemon_down", target)
-        assert "daemon_down" in run_fleet(f"http://{target}/").stdout
+        for address in (f"http://{target}/", f"{target}/metrics"):
+            assert "daemon_down" in run_fleet(address).stdout
         stop_process(exporter)
         assert wait_for_cause("hosts_down", "--prometheus", url)["since"]
         assert wait_for_cause("hosts_down", f"{SITE}={target}")["since"] is None
@@ -240,6 +241,19 @@ def test_reads_targets_from_a_file_with_a_byte_order_mark_and_carriage_returns()
     assert [(entry["cause"], entry["sites"], entry["hosts"]) for entry in report["incidents"]] == [
         ("daemon_down", ["a"], sorted([first, second]))
     ]
+
+
+def test_merger_reads_its_password_from_a_pipe(tmp_path: Path, certificate: Path) -> None:
+    with start_web_server(404, "", certificate) as (address, authorizations):
+        (tmp_path / "sources").write_text(f"host https://{address}\n")
+        options = [f"--sources={tmp_path}/sources", f"--output-dir={tmp_path}/output", "--copies=1"]
+        options += [f"--ca-file={tmp_path}/authority.pem", "--password-file=/dev/stdin"]
+        with start_program("curlewctl", "stream", *options, stdin=subprocess.PIPE) as merger:
+            assert merger.stdin is not None
+            merger.stdin.write("ops:secret\n")
+            merger.stdin.close()
+            wait_until(lambda: authorizations, "a request")
+    assert set(authorizations) == {f"Basic {base64.b64encode(b'ops:secret').decode()}"}
 
 
 def test_quotes_the_error_of_a_query_without_credentials() -> None:

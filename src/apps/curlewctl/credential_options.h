@@ -17,9 +17,18 @@ inline void add_credential_options(Command& command, HttpCredentials& credential
       add_file_option("--cert-file", credentials.certificate_path, "A client certificate in PEM");
   add_file_option("--key-file", credentials.key_path, "The client certificate's key")
       .require_option(certificate_option);
+  const auto add_secret_option = [&command](const char* name, std::string& secret, auto read_file,
+                                            const char* description) {
+    const auto read_secret = [&secret, read_file](const std::string& path) {
+      return read_file(path).map([&secret](std::string line) { secret = std::move(line); });
+    };
+    return command.add_parsed_option(name, read_secret, description).set_value_name("FILE");
+  };
   const Option password_option =
-      add_file_option("--password-file", credentials.password_path, "Has one line, USER:PASSWORD");
-  add_file_option("--token-file", credentials.token_path, "Has one line with a bearer token")
+      add_secret_option("--password-file", credentials.user_and_password, read_password_file,
+                        "Has one line, USER:PASSWORD");
+  add_secret_option("--token-file", credentials.bearer_token, read_secret_file,
+                    "Has one line with a bearer token")
       .exclude_option(password_option);
 }
 

@@ -27,14 +27,16 @@ ObservedHost parse_exporter_target(std::string_view target) {
   return {std::string(target.substr(site_size + 1)), std::string(target.substr(0, site_size))};
 }
 
+/// Completes "[SCHEME://]HOST[:PORT][/PATH]". With a scheme, the default port is the scheme's.
 std::string make_exporter_url(const std::string& address) {
-  if (const std::size_t scheme_size = address.find("://"); scheme_size != std::string::npos) {
-    const std::size_t path_index = std::min(address.find('/', scheme_size + 3), address.size());
-    return path_index + 1 >= address.size() ? address.substr(0, path_index) + "/metrics" : address;
+  const std::size_t scheme_size = address.find("://");
+  const bool has_scheme = scheme_size != std::string::npos;
+  std::string origin = address.substr(0, address.find('/', has_scheme ? scheme_size + 3 : 0));
+  const std::string path = address.substr(origin.size());
+  if (origin.find(':') == std::string::npos || (!has_scheme && origin.ends_with(']'))) {
+    origin += fmt::format(":{}", kDefaultExporterPort);
   }
-  const bool has_port = address.find(':') != std::string::npos && !address.ends_with(']');
-  return has_port ? fmt::format("http://{}/metrics", address)
-                  : fmt::format("http://{}:{}/metrics", address, kDefaultExporterPort);
+  return (has_scheme ? "" : "http://") + origin + (path.size() > 1 ? path : "/metrics");
 }
 
 Result<std::vector<FleetSample>> read_exporter_response(const Result<HttpResponse>& response,

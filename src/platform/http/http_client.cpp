@@ -33,7 +33,7 @@ tl::unexpected<Error> make_timeout_error() {
 
 class CurlClient final : public HttpClient {
  public:
-  CurlClient(LoadedCredentials credentials, std::size_t max_active_count,
+  CurlClient(HttpCredentials credentials, std::size_t max_active_count,
              std::size_t max_idle_connection_count)
       : credentials_(std::move(credentials)),
         max_active_count_(max_active_count),
@@ -267,7 +267,7 @@ class CurlClient final : public HttpClient {
     }
   }
 
-  const LoadedCredentials credentials_;
+  const HttpCredentials credentials_;
   const std::size_t max_active_count_;
   CompletionQueue commands_;
   std::mutex mutex_;  ///< Guards the next two members.
@@ -337,8 +337,8 @@ Result<std::unique_ptr<HttpClient>> HttpClient::create(const HttpCredentials& cr
   if (initialization != CURLE_OK) {
     return make_failure("cannot initialize libcurl: {}", ::curl_easy_strerror(initialization));
   }
-  CURLEW_ASSIGN_OR_RETURN(LoadedCredentials loaded, load_credentials(credentials));
-  return std::make_unique<CurlClient>(std::move(loaded), std::max<std::size_t>(max_active_count, 1),
+  CURLEW_RETURN_IF_ERROR(check_tls_files(credentials));
+  return std::make_unique<CurlClient>(credentials, std::max<std::size_t>(max_active_count, 1),
                                       max_idle_connection_count);
 }
 

@@ -40,8 +40,7 @@ struct HttpResponse {
 
 /// Checks a URL that a user gave. It must be an http or https URL without a user, a password, a
 /// query or a fragment, and https if `credentials` has a secret. The error does not quote it.
-[[nodiscard]] Result<> check_http_url(const std::string& url,
-                                      const HttpCredentials& credentials = {});
+[[nodiscard]] Result<> check_http_url(const std::string& url, const HttpCredentials& credentials);
 
 /// Percent-encodes everything but letters, digits and "-._~".
 [[nodiscard]] std::string escape_url_text(std::string_view text);

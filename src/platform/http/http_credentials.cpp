@@ -9,14 +9,9 @@
 #include "common/text.h"
 
 namespace curlew {
-namespace {
 
-/// Ignores the whitespace around the line.
-Result<std::string> read_secret(const std::filesystem::path& path) {
+Result<std::string> read_secret_file(const std::filesystem::path& path) {
   constexpr std::size_t kMaxSize = 65536;
-  if (path.empty()) {
-    return "";
-  }
   CURLEW_ASSIGN_OR_RETURN(const std::string text, read_text_file(path, kMaxSize));
   const std::string_view secret = trim_whitespace(text);
   if (split_lines(secret).size() != 1) {
@@ -25,7 +20,14 @@ Result<std::string> read_secret(const std::filesystem::path& path) {
   return std::string(secret);
 }
 
-/// Loads the files as libcurl does for each connection.
+Result<std::string> read_password_file(const std::filesystem::path& path) {
+  CURLEW_ASSIGN_OR_RETURN(std::string line, read_secret_file(path));
+  if (line.find(':') == std::string::npos) {
+    return make_input_error("{}: expected USER:PASSWORD", path.string());
+  }
+  return line;
+}
+
 Result<> check_tls_files(const HttpCredentials& credentials) {
   const std::unique_ptr<SSL_CTX, void (*)(SSL_CTX*)> context(SSL_CTX_new(TLS_client_method()),
                                                              SSL_CTX_free);
@@ -64,20 +66,6 @@ Result<> check_tls_files(const HttpCredentials& credentials) {
   return check_file(
       credentials.key_path.empty() ? credentials.certificate_path : credentials.key_path, load_key,
       "the client certificate's key, without a passphrase");
-}
-
-}  // namespace
-
-Result<LoadedCredentials> load_credentials(const HttpCredentials& credentials) {
-  CURLEW_RETURN_IF_ERROR(check_tls_files(credentials));
-  LoadedCredentials loaded{credentials};
-  CURLEW_ASSIGN_OR_RETURN(loaded.user_and_password, read_secret(credentials.password_path));
-  CURLEW_ASSIGN_OR_RETURN(loaded.token, read_secret(credentials.token_path));
-  if (!loaded.user_and_password.empty() &&
-      loaded.user_and_password.find(':') == std::string::npos) {
-    return make_input_error("{}: expected USER:PASSWORD", credentials.password_path.string());
-  }
-  return loaded;
 }
 
 }  // namespace curlew

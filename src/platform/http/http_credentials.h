@@ -7,27 +7,27 @@
 
 namespace curlew {
 
-/// Secrets come from files, so that no command line has one. Empty paths are unused.
+/// Empty members are unused. Secrets come from files, so that no command line has one.
 struct HttpCredentials {
   /// Replaces the system's authorities. Servers are always verified.
   std::filesystem::path ca_path;
   std::filesystem::path certificate_path;  ///< A client certificate in PEM.
   std::filesystem::path key_path;          ///< Its key, unless the certificate's file has it.
-  std::filesystem::path password_path;     ///< One line, "USER:PASSWORD".
-  std::filesystem::path token_path;        ///< One line with a bearer token.
+  std::string user_and_password;           ///< "USER:PASSWORD".
+  std::string bearer_token;
 
   /// Returns whether requests have an Authorization header.
-  [[nodiscard]] bool has_secret() const { return !password_path.empty() || !token_path.empty(); }
+  [[nodiscard]] bool has_secret() const {
+    return !user_and_password.empty() || !bearer_token.empty();
+  }
 };
 
-/// HttpCredentials, with the contents of the files that have secrets.
-struct LoadedCredentials {
-  HttpCredentials paths;
-  std::string user_and_password;
-  std::string token;
-};
+/// These return the only line of a file or a pipe, without the whitespace around it.
+[[nodiscard]] Result<std::string> read_secret_file(const std::filesystem::path& path);
+[[nodiscard]] Result<std::string> read_password_file(const std::filesystem::path& path);
 
-/// Checks every file, so that an invalid one is an input error and not a failure of each server.
-[[nodiscard]] Result<LoadedCredentials> load_credentials(const HttpCredentials& credentials);
+/// Loads the files as libcurl does for each connection, so that an invalid one is an input error
+/// and not a failure of every server.
+[[nodiscard]] Result<> check_tls_files(const HttpCredentials& credentials);
 
 }  // namespace curlew

@@ -14,7 +14,7 @@ constexpr std::size_t kMaxHeaderSize = 65536;
 
 }  // namespace
 
-HttpTransfer::HttpTransfer(const LoadedCredentials& credentials)
+HttpTransfer::HttpTransfer(const HttpCredentials& credentials)
     : handle_(::curl_easy_init(), ::curl_easy_cleanup) {
   if (!handle_) {
     throw std::bad_alloc();
@@ -46,15 +46,15 @@ HttpTransfer::HttpTransfer(const LoadedCredentials& credentials)
   // connection, which takes 30 ms and 800 KB.
   const char* system_bundle_path = nullptr;
   ::curl_easy_getinfo(handle, CURLINFO_CAINFO, &system_bundle_path);
-  if (!credentials.paths.ca_path.empty() || system_bundle_path != nullptr) {
+  if (!credentials.ca_path.empty() || system_bundle_path != nullptr) {
     ::curl_easy_setopt(handle, CURLOPT_CAPATH, static_cast<const char*>(nullptr));
   }
-  set_text(CURLOPT_CAINFO, credentials.paths.ca_path);
-  set_text(CURLOPT_SSLCERT, credentials.paths.certificate_path);
-  set_text(CURLOPT_SSLKEY, credentials.paths.key_path);
+  set_text(CURLOPT_CAINFO, credentials.ca_path);
+  set_text(CURLOPT_SSLCERT, credentials.certificate_path);
+  set_text(CURLOPT_SSLKEY, credentials.key_path);
   set_text(CURLOPT_USERPWD, credentials.user_and_password);
-  set_text(CURLOPT_XOAUTH2_BEARER, credentials.token);
-  if (!credentials.token.empty()) {
+  set_text(CURLOPT_XOAUTH2_BEARER, credentials.bearer_token);
+  if (!credentials.bearer_token.empty()) {
     ::curl_easy_setopt(handle, CURLOPT_HTTPAUTH, CURLAUTH_BEARER);
   }
 }

@@ -13,7 +13,7 @@ namespace curlew {
 /// One of libcurl's handles, which serves one request after another.
 class HttpTransfer {
  public:
-  explicit HttpTransfer(const LoadedCredentials& credentials);
+  explicit HttpTransfer(const HttpCredentials& credentials);
   HttpTransfer(const HttpTransfer&) = delete;
   HttpTransfer& operator=(const HttpTransfer&) = delete;
 
