@@ -16,7 +16,7 @@
   that sent pairs before a 3 ms detour sent them throughout it, although the cores sleep again within such a round trip. Both requests of a pair meet the same queue, so the limit of eight
   requests gave four independent samples. Host 53 of seed 6071 polled `b1` about 2.8 times a second in the detour, against 3.6 before the commit. The lowest delay of each block was noisier, and the carried
   interval counts that noise as movement.
-- **Fix.** Pairs count as beneficial only while the latest round trip is under 2 ms. The mean gain is kept, so pairs resume as soon as the detour ends.
+- **Fix.** Pairs stop after 16 round trips in a row of over 2 ms. The mean gain is kept, so pairs resume as soon as the detour ends.
   A pair is ignored if either round trip is long: ignoring it only for the second one favoured pairs behind a queue. The carried interval is unchanged.
 
 ## Options
@@ -29,7 +29,8 @@ The second is the change of the share of proved bounds within 50 us in `tuned-si
 | Before load shedding (f9b071d9) | 179 s | |
 | Ignore long pairs, and keep sending them (the bug) | 400 s | +1.4 points |
 | Count long pairs, as before | 111 s | -0.1 points: trial pairs need many minutes to restore the mean |
-| **Ignore long pairs, and send only trial pairs** | 152 s | +1.4 points |
+| Ignore long pairs, and send only trial pairs after one long round trip | 152 s | +1.4 points, but up to -18 on other paths with frequent spikes of 3 ms |
+| **The same, after 16 in a row** | 139 s | Not measured; no loss on five of those paths |
 
 Sending no trial pairs either saves one request in 128, but `MeasuresANewRouteAndSavesAsUsual` then counts exactly 4 requests a second, and needs more.
 
@@ -40,4 +41,6 @@ Sending no trial pairs either saves one request in 128, but `MeasuresANewRouteAn
 | Seed | 6071 | 8802 | 8801 | 8803 | 9101 | 9102 | 9103 | 9104 |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | f9b071d9 | 99.89 | 99.68 | 99.65 | 99.75 | 99.49 | 99.49 | 99.63 | 99.88 |
-| Fixed | 99.91 | 99.77 | 99.77 | 99.89 | 99.61 | 99.74 | 99.41 | 99.77 |
+| After one long round trip | 99.91 | 99.77 | 99.77 | 99.89 | 99.61 | 99.74 | 99.41 | 99.77 |
+
+The comparison of all 4,000-host scenarios then found [two further costs](load-shedding.md#false-evidence-of-load).

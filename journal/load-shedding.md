@@ -125,6 +125,30 @@ What still breaks:
 On one seed with 24 hosts, 3 of the 40 runs of the 4,000-host scenarios lose over half a point of some share. On eight new seeds those shares change by +0.36 ± 0.32
 (`default-site-reroute-step`, recorded), +0.48 ± 0.63 (`lrd-queues-reroute-slow`, recorded) and -0.10 ± 0.22 (`coalescing-timer`, bounds within 100 us), so the losses are within the noise.
 
+## False evidence of load
+
+With `--route-floors --declare 0.94`, two scenarios had lost 3 points of bounds within 50 us against f9b071d9. Both took the network's queue for the load of an idle server, and then raised their polls slowly at the next detour.
+
+In `route-flaps`, a link with a mean wait of 3 ms caused a first halving. That was evidence of load, which lowered the threshold for the next one. The table has 18 hosts and eight seeds, and two seeds of the congestion scenario with fewer hosts.
+
+| First halving of an idle server | `route-flaps` | Longest wait of 60,000 and 75,000 hosts |
+| --- | --- | --- |
+| 5 ms, as for any server | -2.99 ± 0.17 | 14 to 16 ms |
+| 5 ms, in two replies in a row | -1.23 ± 0.21 | 16 to 22 ms |
+| **10 ms** | -0.48 ± 0.10 | 24 to 41 ms |
+| 20 ms | -0.41 ± 0.23 | 19 to 63 ms |
+
+This is a trade-off: some hosts take a 5 us server at a load of 0.3 for idle. The scenarios of `scenarios/scale` are unaffected.
+
+In `standing-queue`, a forward queue with a mean of 100 us often left under 30% of the round trips late. Its samples counted, and the verdict stayed "busy" long after it ended.
+
+| Variant | `standing-queue` | Side effect |
+| --- | --- | --- |
+| Unchanged | -3.17 ± 0.38 | |
+| Busy only if the slowly rising load estimate is over 0.1 | -0.48 ± 1.10 | 100,000 hosts wait for 28 to 42 ms |
+| A measured fast server gets samples only with under 5% late round trips | -0.74 ± 0.50 | Fewer samples: 13% of hosts suspect an idle server, and the test permits 10% |
+| **The same, but only after 1,024 samples** | -0.52 ± 0.83 | None found |
+
 ## Why two mechanisms remain
 
 The goal was one invariant in place of `PollRateController`'s limit, `RequestLimiter` and the exception for PTP. Each part was switched off in turn, and the tests of polling were run unchanged.
