@@ -128,4 +128,4 @@ The reader got all 999,159,856 events once and in order. Its latency was 10.9 s 
 a second, so it could not catch up after a wait; I did not establish which fault caused that wait.
 
 **Not a valid test:** 4,000 live sources on those eight machines. Their 24,000 syncs a second made the generators up to 45 s late, and the sources on one machine later still.
-That showed another cost: a source that keeps lagging had each slice revised 5 to 26 times. A reader there waited for a slice for two minutes after two mergers had completed it, which is unexplained.
+That showed another cost: a source that keeps lagging had each slice revised 5 to 26 times. A reader there waited for a slice for two minutes after two mergers had completed it, which [is probably a stale warning](stream-overload.md#the-readers-wait-of-two-minutes).
