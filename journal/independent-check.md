@@ -134,3 +134,36 @@ It now waits for the injected syncs.
 The check also found a loss of accuracy. Hosts that start cold with two near liars and latency in the forward direction have 12% of their
 reads within 50 us, against 23% in 0.3.0. On a replay of that kind, the tuning in d43d462 took the share from 73.7% to 62.7%.
 `hidden_queue_factor` = 8.3 alone restores 71.0%, and `error_share` = 0.34 alone 68.1%. The tuner's scenarios have no such host. Neither value is reverted yet.
+
+## Release 0.6.0
+
+A model that had not written the product listed the promises of the brief and the manual, and compared them with the three checks.
+
+| Gap | Now |
+| --- | --- |
+| Faults were paired at random, and no run said which had overlapped | Each part applies every pair, and computes the overlaps from its record. A missing pair fails the run. |
+| The record did not show `route_compensated`, so a run with `route_floors` could check only proved answers | Each value must give every kind of claim, and flagged answers. A flagged answer by default is a violation. |
+| In a long run, 99.9% let one half second of wrong proved answers pass | One wrong proved answer is a violation. |
+| No check of the audit, of load shedding, or of a killed writer's intervals | The rules `audit_served`, `audit_refined`, `shedding` and `shedding_isolation`; `merged_event` counts confirmed events |
+| The stream was compared only with `merge`, whose order, intervals and `uncertain` nothing checked | `true_time`, `order` and `certain` |
+| The stream's daemons never failed, no host got an old disk, and a merger's "old disk" was empty until its first restart | All occur. |
+| The stream's check ignored a listed file that did not exist, and a merger's exit code after a write error | Both are rules, and both found a bug. |
+| A store's read could fail after every repair but one | Each must succeed. |
+
+### Findings
+
+| Finding | Cause | Outcome |
+| --- | --- | --- |
+| A slice had a permanent gap although no event was lost, so the default reader exited | An idle writer was killed, and its file was listed and removed. The index took the empty range that marks the death for lost bytes. | Fixed |
+| `list-merged` printed a name that no longer existed | The writer renamed the file while the command waited for a merger. | Fixed |
+| A merger aborted, and a publisher exited, if standard error was on a full disk | `fmt::print` throws. | Fixed: services share `log_message`. `test_stream_log.py` tests it. |
+| After four pauses of 1 to 5 s, hosts polled a healthy server once in 15 to 47 s, and a bound of 45 us grew to 190 us | A stall looks like a queue that the fleet's shedding has drained. | Open. No answer is wrong. |
+
+### Rules that were wrong
+
+| Rule | Failure | Change |
+| --- | --- | --- |
+| `honest_width` | It assumes that a host and its control poll equally often. After those pauses they differ by up to 30 times. | It skips periods in which the host had under half of the control's exchanges with a server. The new `replayed_width` covers all periods with the host's own exchanges, at 1.1 in place of 1.5. |
+| `relay_reply` | Its unconnected socket took a datagram with zero timestamps for a reply, twice. The sender was not identified. | It connects, and checks the origin timestamp. |
+| `audit_served`, as first written | The audit dates an answer by its estimate, up to 0.4 ms from the served time. A new reader of a deleted page has no answer while the others do. A bound of 50,001 ns preceded the audit's crossing by 37 us, because the time and the ends are rounded separately. | It uses the answer's whole interval, needs all clients to be unanswered, and allows 1 ns. |
+| `shedding_isolation`, as first written | At a load average of 200, the scripted servers really were late. | It applies to servers with at most two late replies, and prints their number. On a busy machine that can be 0. |
