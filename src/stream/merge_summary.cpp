@@ -122,8 +122,9 @@ std::string format_summary_json(const MergeSummary& summary) {
 std::string format_summary_text(const MergeSummary& summary) {
   const std::vector<SourceTotals> sources = sum_by_source(summary);
   std::string text = fmt::format(
-      "Merged {} events from {} sources: {} uncertain, {} unsynchronized.\n", summary.event_count,
-      sources.size(), summary.uncertain_count, summary.unsynchronized_count);
+      "Merged {} event{} from {} source{}: {} uncertain, {} unsynchronized.\n", summary.event_count,
+      summary.event_count == 1 ? "" : "s", sources.size(), sources.size() == 1 ? "" : "s",
+      summary.uncertain_count, summary.unsynchronized_count);
   if (summary.event_count > summary.unsynchronized_count) {
     text += fmt::format("Events with a separation of more than {} ns are certainly ordered.\n",
                         summary.certain_separation_ns);

@@ -52,6 +52,11 @@ def test_defect_gives_exit_code_2_after_merging_the_rest(tmp_path: Path) -> None
     assert summary["sources"][1]["defect"].startswith(f"{path}:3: time_ns: ")
 
 
+def test_summary_uses_the_singular_for_one_event_and_one_source(tmp_path: Path) -> None:
+    result = run_program("curlewctl", "merge", write_times(tmp_path / "a.csv", 1000))
+    assert result.stderr.startswith("Merged 1 event from 1 source: ")
+
+
 def test_reports_a_full_output_device(tmp_path: Path) -> None:
     command = build_command("curlewctl", "merge", write_times(tmp_path / "a.csv", 1))
     with open("/dev/full", "wb") as full_device:
