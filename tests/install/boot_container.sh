@@ -23,4 +23,6 @@ mount -t devpts -o newinstance,ptmxmode=666 devpts dev/pts
 ln -s pts/ptmx dev/ptmx
 pivot_root . mnt
 umount --lazy /mnt
+# LoadCredential needs shared mounts. They have no peers on the machine, because unshare made them private.
+mount --make-rshared /
 exec env -i container=other setpriv --bounding-set "$DROPPED_CAPABILITIES" /lib/systemd/systemd

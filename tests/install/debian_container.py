@@ -3,6 +3,8 @@
 import contextlib
 import os
 import platform
+import re
+import secrets
 import shutil
 import signal
 import subprocess
@@ -24,31 +26,81 @@ def find_own_cgroup() -> Path | None:
     return Path(mounts[0], path) if mounts else None
 
 
+def can_execute_from_overlay() -> bool:
+    """Fails without privilege, or if the temporary directory is noexec or itself an overlay."""
+    script = (
+        "mkdir lower changes work root; cp /bin/true .; ./true; "
+        "mount -t overlay -o volatile,lowerdir=lower,upperdir=changes,workdir=work overlay root"
+    )
+    with tempfile.TemporaryDirectory() as directory:
+        arguments = [*NAMESPACES, "--net", "--fork", "sh", "-ec", script]
+        return run_program("/usr/bin/unshare", *arguments, cwd=directory).returncode == 0
+
+
 def can_boot_container() -> bool:
     cgroup = find_own_cgroup()
     return (
         platform.freedesktop_os_release()["ID"] == "debian"
         and bool(cgroup and os.access(cgroup, os.W_OK))
-        and run_program("/usr/bin/unshare", *NAMESPACES, "--net", "--fork", "true").returncode == 0
+        and can_execute_from_overlay()
     )
 
 
 requires_container = pytest.mark.skipif(
-    not can_boot_container(), reason="needs root on Debian, namespaces and a writable cgroup v2"
+    not can_boot_container(),
+    reason="needs root on Debian, namespaces, overlayfs in TMPDIR and a writable cgroup v2",
 )
+
+
+def list_debian_sources() -> list[str]:
+    """Returns the machine's sources of its own Debian release, as lines of sources.list."""
+    result = run_program(
+        *("/usr/bin/apt-get", "indextargets", "--format=deb $(REPO_URI) $(RELEASE) main"),
+        *("Origin: Debian", "Identifier: Packages", "Component: main"),
+    )
+    # The container cannot read the machine's local repositories or mirror lists.
+    pattern = rf"^deb https?://\S+ (?:{get_codename()}|(?:old)*stable)\S* main$"
+    return sorted(set(re.findall(pattern, result.stdout, re.MULTILINE)))
+
+
+def get_codename() -> str:
+    return platform.freedesktop_os_release()["VERSION_CODENAME"]
 
 
 def create_base_root(directory: Path) -> None:
     """Installs only apt and systemd, so that a package's missing dependency shows."""
+    apt_settings = run_program("/usr/bin/apt-config", "dump", "Acquire").stdout.splitlines()
+    # mmdebstrap mounts /proc, /sys and /dev in `directory`. Without the namespaces, a kill would
+    # leave those mounts on the machine.
     result = run_program(
+        *("/usr/bin/setpriv", "--pdeathsig=KILL", "unshare", "--pid", "--mount-proc"),
+        "--kill-child",
         SOURCE_DIRECTORY / "build/tools/usr/bin/mmdebstrap",
         *("--mode=root", "--variant=apt", "--include=systemd", "--dpkgopt=force-unsafe-io"),
-        *("--skip=cleanup/apt/lists", platform.freedesktop_os_release()["VERSION_CODENAME"]),
-        directory,
+        *("--skip=cleanup/apt/lists", "--aptopt=Acquire::Retries 5"),
+        *(f"--aptopt={line}" for line in apt_settings if "::proxy" in line.lower()),
+        *(get_codename(), directory, *list_debian_sources()),
+        timeout=1500,
     )
     assert result.returncode == 0, result.stderr
     # apt resolves its mirror as this machine does.
     shutil.copy("/etc/hosts", directory / "etc")
+    # These timers take dpkg's lock at random times.
+    for timer in ("apt-daily.timer", "apt-daily-upgrade.timer"):
+        (directory / "etc/systemd/system" / timer).symlink_to("/dev/null")
+
+
+def remove_cgroup(cgroup: Path) -> None:
+    for directory, _, _ in os.walk(cgroup, topdown=False):
+        os.rmdir(directory)
+
+
+def remove_stale_cgroups(parent: Path) -> None:
+    """A killed test's container ends with it, but leaves its empty cgroups."""
+    for cgroup in parent.glob("curlew-test-*-*"):
+        if not Path("/proc", cgroup.name.split("-")[2]).exists():
+            with contextlib.suppress(OSError):
+                remove_cgroup(cgroup)
 
 
 class Container:
@@ -59,8 +111,10 @@ class Container:
         self._cgroup = cgroup
         self._process: Process | None = None
         self._init_id = 0
+        self._init_descriptor: int | None = None
 
     def boot(self) -> None:
+        self._cgroup.mkdir()
         self._process = start_process(
             ["sh", "-ec", 'echo 0 >"$0/cgroup.procs"; exec "$@"', self._cgroup]
             + ["unshare", *NAMESPACES, "--net", "--kill-child", *self._arguments],
@@ -69,21 +123,29 @@ class Container:
         )
         children = Path(f"/proc/{self._process.pid}/task/{self._process.pid}/children")
         self._init_id = int(wait_until(children.read_text, "the container's first process"))
+        self._init_descriptor = os.pidfd_open(self._init_id)
         # Until then, the process may still have this machine's root.
         wait_until(lambda: Path(f"/proc/{self._init_id}/comm").read_text() == "systemd\n", "init")
+        # Debian's own units, such as dev-hugepages.mount, fail on some kernels.
+        states = ("running\n", "degraded\n")
         wait_until(
-            lambda: self.try_shell("systemctl is-system-running").stdout == "running\n", "the boot"
+            lambda: self.try_shell("systemctl is-system-running").stdout in states, "the boot"
         )
 
     def shut_down(self, is_crash: bool) -> None:
-        if self._process:
+        if self._init_descriptor is not None:
             # systemd takes SIGRTMIN + 4 for a request to power off.
-            os.kill(self._init_id, signal.SIGKILL if is_crash else signal.SIGRTMIN + 4)
+            signal_number = signal.SIGKILL if is_crash else signal.SIGRTMIN + 4
+            with contextlib.suppress(ProcessLookupError):
+                signal.pidfd_send_signal(self._init_descriptor, signal_number)
+        elif self._process:
+            self._process.kill()
+        if self._process:
             self._process.wait(120)
-            self._process = None
-        for directory, _, _ in os.walk(self._cgroup, topdown=False):
-            if Path(directory) != self._cgroup:
-                os.rmdir(directory)
+        if self._init_descriptor is not None:
+            os.close(self._init_descriptor)
+        self._process = self._init_descriptor = None
+        remove_cgroup(self._cgroup)
 
     def get_path(self, path: str) -> Path:
         """Returns the path at which this process sees the container's `path`."""
@@ -121,11 +183,13 @@ class Container:
 
 @contextlib.contextmanager
 def start_container(base_root: Path, directory: Path) -> Iterator[Container]:
-    cgroup = Path(tempfile.mkdtemp(prefix="curlew-test-", dir=find_own_cgroup()))
+    parent = find_own_cgroup()
+    assert parent
+    remove_stale_cgroups(parent)
+    cgroup = parent / f"curlew-test-{os.getpid()}-{secrets.token_hex(4)}"
     container = Container(base_root, directory, cgroup)
     try:
         container.boot()
         yield container
     finally:
         container.shut_down(is_crash=True)
-        cgroup.rmdir()

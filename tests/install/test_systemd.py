@@ -3,17 +3,32 @@
 import contextlib
 import csv
 import json
+import os
 import shutil
 import subprocess
-import time
+import sys
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
 import pytest
 from checked_readers import CheckedReaders
-from debian_container import Container, create_base_root, requires_container, start_container
-from programs import BUILD_DIRECTORY, Process, run_program, start_program, wait_until
+from debian_container import (
+    Container,
+    create_base_root,
+    find_own_cgroup,
+    remove_stale_cgroups,
+    requires_container,
+    start_container,
+)
+from programs import (
+    BUILD_DIRECTORY,
+    SOURCE_DIRECTORY,
+    Process,
+    run_program,
+    start_program,
+    wait_until,
+)
 from test_install import run_tool
 from test_upgrade import RELEASE_DIRECTORY, build_previous_reader, requires_releases
 
@@ -160,9 +175,8 @@ def check_stream(container: Container) -> None:
     container.write_file("/etc/curlew/stream-sources", "host1 /var/lib/curlew-stamps\n")
     container.run_shell("systemctl enable --now curlew-publish")
     wait_until(container.get_path("/var/lib/curlew-stamps/curlew-index/listing").exists, "an index")
-    # The stream begins with the slice in which the merger starts, which the index must cover.
-    second = int(time.time() + 0.1)
-    wait_until(lambda: time.time() > second + 1.1, "a slice that began after the index")
+    # As docs/stream.md requires: the first slice must begin after the index.
+    container.run_shell("sleep 1")
     container.run_shell("systemctl enable --now curlew-stream")
     wait_until(container.get_path("/var/lib/curlew-stream/status").exists, "the merger")
     prefix = "setpriv --reuid nobody --regid nogroup --groups curlew-stamps"
@@ -215,7 +229,8 @@ def test_every_unit_runs_after_a_first_installation(
     container.shut_down(is_crash=False)
     container.boot()
     assert wait_for_daemon(container, get_version())["loaded_calibration"]
-    assert len(container.run_shell("systemctl show --value -p Id 'curlew*.service'").split()) == 7
+    states = container.run_shell("systemctl show --value -p ActiveState 'curlew*.service'")
+    assert states.split() == ["active"] * 7
 
     container.run_shell("dpkg --purge curlew curlew-bench; test -d /var/lib/curlew/history")
     assert container.run_shell("systemctl list-units --no-legend 'curlew*'") == ""
@@ -265,32 +280,21 @@ def test_refused_configuration_leaves_the_previous_release_intact(
     start_daemon(container)
     process_id = wait_for_daemon(container, PREVIOUS_VERSION)["process_id"]
 
-    def check_refusal(expected_text: str) -> str:
+    def check_refusal(expected_text: str) -> None:
         result = container.install_packages(package)
         assert result.returncode != 0 and expected_text in result.stdout, result.stdout
         assert container.run_shell("dpkg --audit curlew; dpkg --verify curlew") == ""
         container.run_shell("apt-get check")
         assert wait_for_daemon(container, PREVIOUS_VERSION)["process_id"] == process_id
-        return result.stdout
 
     # The check has the daemon's user.
     container.run_shell(f"chmod 600 {CONFIG_PATH}")
-    assert "would not start after a reboot" in check_refusal("Permission denied")
+    check_refusal("Permission denied")
     container.run_shell(f"chmod 644 {CONFIG_PATH}")
-
-    # The check has the unit's file.
-    drop_in = "/etc/systemd/system/curlewd.service.d/config.conf"
-    container.write_file("/etc/other.toml", CONFIG + 'max_error = "5us"\n')
-    container.write_file(
-        drop_in, "[Service]\nExecStart=\nExecStart=curlewd --config=/etc/other.toml"
-    )
-    container.run_shell("systemctl daemon-reload")
-    check_refusal("curlewctl survey")
-    container.run_shell(f"rm {drop_in}; systemctl daemon-reload")
 
     container.write_file("/etc/hosts", "127.0.1.3 pool.test\n")
     container.write_file(CONFIG_PATH, CONFIG.replace("127.0.1.3", "pool.test") + "pool = true\n")
-    assert "reboot" not in check_refusal("pool")
+    check_refusal("pool")
     container.run_shell(f"kill -KILL {process_id}")
     wait_until(lambda: query_json(container, "status")["process_id"] != process_id, "a restart")
     wait_for_daemon(container, PREVIOUS_VERSION)
@@ -302,3 +306,124 @@ def test_refused_configuration_leaves_the_previous_release_intact(
     container.write_file(CONFIG_PATH, CONFIG)
     install_package(container, package)
     wait_for_daemon(container, get_version())
+
+
+# Each case is a script that changes a healthy host, and a part of the refusal or None.
+# "override LINE..." writes a drop-in of curlewd.
+UPGRADE_CASES = [
+    ("override ExecStart= 'ExecStart=curlewd --config=/etc/old.toml'", "curlewctl survey"),
+    (
+        "echo 'OPTIONS=--config /etc/old.toml' >/etc/default/curlew; "
+        "override EnvironmentFile=/etc/default/curlew ExecStart= 'ExecStart=curlewd $OPTIONS'",
+        "curlewctl survey",
+    ),
+    (
+        "override WorkingDirectory=/etc ExecStart= "
+        "'ExecStart=nice /usr/bin/curlewd \\' '# Comment' '--config old.toml'",
+        "curlewctl survey",
+    ),
+    ("override ExecStart= 'ExecStart=-curlewd --server 127.1'", "four decimal numbers"),
+    (f"override ExecStart= 'ExecStart=curlewd --config {CONFIG_PATH} --trace t.gz'", "--trace"),
+    ("mv /etc/curlew /etc/curlew-moved", "No such file"),
+    # The daemon's sandbox hides /tmp.
+    (f"mv {CONFIG_PATH} /tmp; ln -s /tmp/curlewd.toml /etc/curlew", "No such file"),
+    (f"systemctl stop curlewd; cp /etc/old.toml {CONFIG_PATH}", "curlewctl survey"),
+    (f"systemctl mask --now curlewd; cp /etc/old.toml {CONFIG_PATH}", "rename it"),
+    ("echo 'METRICS_OPTIONS=--listen 0' >/etc/default/curlew", "curlew-metrics.service: --listen"),
+    (
+        "echo 'SERVER_OPTIONS=--listen=127.000.0.9' >/etc/default/curlew; "
+        "systemctl start curlew-server",
+        "curlew-server.service: --listen",
+    ),
+    ("echo 'SERVER_OPTIONS=--listen 0' >/etc/default/curlew", None),
+    (
+        "echo 'SERVER_OPTIONS=--listen 127.0.0.9 --threads 1' >/etc/default/curlew; "
+        "systemctl start curlew-server",
+        None,
+    ),
+    ("chmod 700 /var/lib/dpkg", None),
+    ("systemctl disable --now curlewd; rm -r /etc/curlew", None),
+    # Another unit may run the daemon as root.
+    (f"systemctl disable --now curlewd; chmod 600 {CONFIG_PATH}", None),
+    (
+        f"cp /etc/old.toml {CONFIG_PATH}; override ExecStart= "
+        "'ExecStart=curlewd --server 127.0.1.1 --server 127.0.1.2 --server unresolvable.invalid'",
+        None,
+    ),
+    (
+        f"mv {CONFIG_PATH} '/etc/curlew/a b.toml'; "
+        "override ExecStart= 'ExecStart=curlewd --config \"/etc/curlew/a b.toml\"'",
+        None,
+    ),
+    (
+        f"cp {CONFIG_PATH} /etc/new.toml; cp /etc/old.toml {CONFIG_PATH}; "
+        f"override BindReadOnlyPaths=/etc/new.toml:{CONFIG_PATH}",
+        None,
+    ),
+    (
+        f"(umask 77; echo 1 AES128 HEX:{'ab' * 16} >/etc/keys); "
+        f"sed -i '1i key_file = \"/run/credentials/curlewd.service/keys\"' {CONFIG_PATH}; "
+        f"echo 'key = 1' >>{CONFIG_PATH}; override LoadCredential=keys:/etc/keys",
+        None,
+    ),
+]
+CASE_PROLOGUE = """
+drop_in_directory=/etc/systemd/system/curlewd.service.d
+override() { printf '%s\\n' [Service] "$@" >$drop_in_directory/case.conf; }
+rm -rf $drop_in_directory /etc/default/curlew /etc/curlew /etc/curlew-moved
+mkdir $drop_in_directory; cp -a /etc/curlew-valid /etc/curlew; chmod 755 /var/lib/dpkg
+systemctl unmask curlewd; systemctl stop curlew-server; systemctl enable --now curlewd
+"""
+
+
+def test_upgrade_is_refused_exactly_if_a_service_would_not_start(
+    container: Container, package: Path
+) -> None:
+    install_package(container, package)
+    start_daemon(container)
+    container.write_file("/etc/old.toml", CONFIG + 'max_error = "5us"\n')
+    container.run_shell(
+        f"cp -a /etc/curlew /etc/curlew-valid; dpkg-deb --control /srv/{package.name} "
+        "/var/lib/dpkg/control"
+    )
+    for script, expected_text in UPGRADE_CASES:
+        container.run_shell(CASE_PROLOGUE + script)
+        result = container.try_shell("/var/lib/dpkg/control/preinst upgrade 1 2")
+        assert (result.returncode != 0) == bool(expected_text), (script, result.stderr)
+        assert (expected_text or "") in result.stderr, script
+        if not expected_text and container.try_shell("systemctl is-active curlewd").returncode == 0:
+            container.run_shell("systemctl restart curlewd")
+            wait_for_daemon(container, get_version())
+        assert container.run_shell("find /run /usr/lib -name 'curlew-upgrade*'") == ""
+
+
+def test_killed_test_leaves_no_process_mount_or_cgroup(base_root: Path, tmp_path: Path) -> None:
+    script = """
+import sys, pathlib, debian_container
+with debian_container.start_container(*map(pathlib.Path, sys.argv[1:])) as container:
+    print(container.get_path("/"), flush=True)
+    sys.stdin.read()
+"""
+    search_path = f"{Path(__file__).parent}:{SOURCE_DIRECTORY}/tests/system"
+    with start_program(
+        *(sys.executable, "-Bc", script, base_root, tmp_path),
+        env=os.environ | {"PYTHONPATH": search_path},
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+    ) as process:
+        assert process.stdout
+        container_root = Path(process.stdout.readline().strip())
+        assert (container_root / "run/systemd/system").exists()
+        assert str(tmp_path) not in Path("/proc/self/mounts").read_text()
+        process.kill()
+        process.wait()
+    parent = find_own_cgroup()
+    assert parent
+    wait_until(lambda: not container_root.exists(), "the end of the container")
+
+    def is_cgroup_removed() -> bool:
+        remove_stale_cgroups(parent)
+        return not list(parent.glob(f"curlew-test-{process.pid}-*"))
+
+    wait_until(is_cgroup_removed, "the removal of the cgroup")
+    shutil.rmtree(tmp_path / "changes")
