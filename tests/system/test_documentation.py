@@ -68,3 +68,14 @@ def test_every_option_and_subcommand_is_documented(program: str) -> None:
     terms = set(list_help_terms(program)) - {"--help", "--version"}
     assert terms
     assert terms - set(re.findall(r"[a-z-]+", text)) == set()
+
+
+def test_default_ports_are_distinct() -> None:
+    """One machine can run every service and both nginx configurations."""
+    sources = read_pages(
+        *SOURCE_DIRECTORY.glob("src/**/*.cpp"), *SOURCE_DIRECTORY.glob("src/**/*.h")
+    )
+    ports = re.findall(r"kDefault\w*Port = (\d+);", sources)
+    configurations = read_pages(*SOURCE_DIRECTORY.glob("packaging/nginx/*.conf"))
+    ports += re.findall(r"^ *listen (\d+)", configurations, re.MULTILINE)
+    assert len(set(ports)) == len(ports) >= 5
