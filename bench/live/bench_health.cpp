@@ -37,15 +37,16 @@ void LagMonitor::record_lag(Duration lag) {
   }
 }
 
-void LagMonitor::record_outcome(Tally& tally) const {
+void LagMonitor::record_outcome(std::size_t first_host_index, Tally& tally) const {
   tally.record_metric(fmt::format("max_{}_lag_ns", operation_), max_lag_ns_, MetricMerge::kMax);
   tally.record_metric(fmt::format("late_{}_count", operation_), late_count_, MetricMerge::kSum);
   if (exceeds_miss_limit(late_count_, total_count_) ||
       (Duration{max_lag_ns_} > kMaxToleratedStall &&
        exceeds_miss_share(late_count_, total_count_))) {
-    tally.record_invalid_reason(
-        fmt::format("the bench could not keep up: {} of {} {}s were more than {} s late",
-                    late_count_.load(), total_count_.load(), operation_, kMaxLag.count()));
+    tally.record_invalid_reason(fmt::format(
+        "the bench could not keep up: {} of {} {}s were more than {} s late in the shard of host "
+        "{}",
+        late_count_.load(), total_count_.load(), operation_, kMaxLag.count(), first_host_index));
   }
 }
 

@@ -20,8 +20,9 @@ class LagMonitor {
 
   void record_lag(Duration lag);
 
-  /// Adds the metrics to `tally`, and an invalid reason if too many operations were late.
-  void record_outcome(Tally& tally) const;
+  /// Adds the metrics to `tally`, and an invalid reason if too many operations were late. The
+  /// reason names the shard by `first_host_index`.
+  void record_outcome(std::size_t first_host_index, Tally& tally) const;
 
  private:
   std::string operation_;

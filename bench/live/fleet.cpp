@@ -153,10 +153,10 @@ Result<> Fleet::check_aborted() {
 
 void Fleet::record_lags() {
   context_.update_tally([&](Tally& tally) {
-    context_.packet_lag.record_outcome(tally);
-    context_.read_lag.record_outcome(tally);
-    context_.probe_lag.record_outcome(tally);
-    context_.fault_lag.record_outcome(tally);
+    for (const LagMonitor* monitor :
+         {&context_.packet_lag, &context_.read_lag, &context_.probe_lag, &context_.fault_lag}) {
+      monitor->record_outcome(context_.plan.hosts.get_indexes().front(), tally);
+    }
   });
 }
 
