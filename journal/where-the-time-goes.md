@@ -81,3 +81,8 @@ which leaves 2.2 to 3.1 cores. On one machine with about that much left, 1,000 h
 
 Is the run of 40,000 valid on 80 machines of 8 cores, with shares within two points of `simulate`? Does the power loss of one of three stores lose an acknowledged batch?
 How long do 80 shards take to read the score at once?
+
+## The fourth question for a cluster
+
+That run was invalid on one of 80 shards, whose machine had about 60% of its cores stolen for four minutes. Such machines show no steal while they only compute, but do in the first 40 s of a live run.
+Is the run on the release's final code valid on the 80 of 96 machines that have the least steal in a one-minute trial?
