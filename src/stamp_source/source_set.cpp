@@ -252,9 +252,10 @@ class ConcurrentSourceSet final : public SourceSet {
     const AbandonmentCheck is_abandoned = [pending] { return pending->is_abandoned(); };
     for (std::size_t index = 0; index < source_indexes.size(); ++index) {
       const auto start_item = [&, pending, index] {
-        const auto set_result = [pending, index, now = steady_clock::now()](Result<Value> result) {
-          pending->set_result(index, now, std::move(result));
-        };
+        const SourceClient::Callback<Value> set_result =
+            [pending, index, now = steady_clock::now()](Result<Value> result) {
+              pending->set_result(index, now, std::move(result));
+            };
         if (const Result<> status = sources_[source_indexes[index]].check_availability(); !status) {
           set_result(tl::unexpected(status.error()));
         } else {
