@@ -92,7 +92,7 @@ Result<> decode_envelope(std::string_view magic, std::uint32_t max_version, Byte
 void decode_difference(IndexDecoder& decoder, std::int64_t& number, std::int64_t min_difference) {
   std::int64_t difference = 0;
   decoder(difference);
-  const std::int64_t sum = add_saturating(number, difference);
+  const std::int64_t sum = add_time_offset(number, difference);
   const bool is_valid =
       difference >= min_difference && sum >= -kMaxIndexNumber && sum <= kMaxIndexNumber;
   decoder.get_reader().require_valid(is_valid);
@@ -137,7 +137,7 @@ IndexedFile decode_indexed_file(IndexDecoder& decoder, std::optional<StreamInter
   reader.require_valid(is_stamp_file_name(file.name));
   const std::int64_t first_cell = interval ? get_cell_number(interval->begin_ns) : -kMaxIndexNumber;
   const std::int64_t last_cell =
-      interval ? get_cell_number(add_saturating(interval->end_ns, -1)) : kMaxIndexNumber;
+      interval ? get_cell_number(add_time_offset(interval->end_ns, -1)) : kMaxIndexNumber;
   std::int64_t cell_number = 0;
   std::int64_t offset = 0;
   decoder.decode_elements([&] {

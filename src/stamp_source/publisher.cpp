@@ -64,7 +64,7 @@ class DirectoryPublisher final : public StampPublisher {
                        .warnings = std::exchange(start_warnings_, {})};
     if (host_watermark_ns != stamp_format::kNoTimeNs) {
       update.max_watermark_ns =
-          add_saturating(host_watermark_ns, watermark_delay_ns_ + kMaxWatermarkLeadNs);
+          add_time_offset(host_watermark_ns, watermark_delay_ns_ + kMaxWatermarkLeadNs);
       retract_future_watermark(update);
     }
     update_run(host_watermark_ns);
@@ -106,7 +106,7 @@ class DirectoryPublisher final : public StampPublisher {
 
   /// Begins a run at the first update and after a pause.
   void update_run(std::int64_t host_watermark_ns) {
-    if (update_count_ == 0 || host_watermark_ns > add_saturating(run_time_ns_, kMaxRunPauseNs)) {
+    if (update_count_ == 0 || host_watermark_ns > add_time_offset(run_time_ns_, kMaxRunPauseNs)) {
       std::random_device device;
       index_.add_run(std::uniform_int_distribution<std::uint32_t>(1)(device));
     }
@@ -201,7 +201,7 @@ class DirectoryPublisher final : public StampPublisher {
       return std::numeric_limits<std::int64_t>::max();
     }
     const auto get_earlier_cell = [this](std::int64_t duration_ns) {
-      return get_cell_number(add_saturating(index_.watermark_ns, -duration_ns));
+      return get_cell_number(add_time_offset(index_.watermark_ns, -duration_ns));
     };
     return min_cell < get_earlier_cell(2 * kListedDurationNs)
                ? std::optional(get_earlier_cell(kListedDurationNs))

@@ -54,7 +54,7 @@ StreamInterval get_cell_interval(std::int64_t first_cell, std::int64_t last_cell
           saturate_time((__int128_t{last_cell} + 1) * kIndexIntervalNs)};
 }
 
-std::int64_t add_saturating(std::int64_t time_ns, std::int64_t duration_ns) {
+std::int64_t add_time_offset(std::int64_t time_ns, std::int64_t duration_ns) {
   return saturate_time(__int128_t{time_ns} + duration_ns);
 }
 

@@ -25,7 +25,7 @@ std::int64_t get_index_margin_ns(const BlockHeader& header) {
 }
 
 StreamInterval widen_times(std::int64_t min_ns, std::int64_t max_ns, std::int64_t margin_ns) {
-  return {add_saturating(min_ns, -margin_ns), add_saturating(max_ns, margin_ns + 1)};
+  return {add_time_offset(min_ns, -margin_ns), add_time_offset(max_ns, margin_ns + 1)};
 }
 
 /// Returns the sorted times of the block's events, or none if its payload is invalid.
@@ -156,14 +156,14 @@ bool WriterFollower::needs_more_evidence(const IndexUpdate& update, const Listed
   }
   return file_ && !uses_lock_ &&
          update.host_watermark_ns <
-             add_saturating(position_.watermark_ns, kUnlockedWriterTimeoutNs);
+             add_time_offset(position_.watermark_ns, kUnlockedWriterTimeoutNs);
 }
 
 bool WriterFollower::raise_watermark(const IndexUpdate& update, const BlockHeader& header) {
   const bool is_plausible = header.watermark_ns <= update.max_watermark_ns;
   if (is_plausible && !position_.is_in_gap) {
     position_.watermark_ns = std::max(
-        position_.watermark_ns, add_saturating(header.watermark_ns, -get_index_margin_ns(header)));
+        position_.watermark_ns, add_time_offset(header.watermark_ns, -get_index_margin_ns(header)));
   }
   return is_plausible;
 }
@@ -265,29 +265,29 @@ Result<bool> WriterFollower::index_block(IndexUpdate& update, const LocatedBlock
       position_.max_time_ns = std::max(position_.max_time_ns, max_ns);
     };
     if (!has_counter_events && header.min_time_ns <= header.totals.max_time_ns &&
-        header.totals.max_time_ns < add_saturating(header.min_time_ns, kIndexIntervalNs)) {
+        header.totals.max_time_ns < add_time_offset(header.min_time_ns, kIndexIntervalNs)) {
       add_range(header.min_time_ns, header.totals.max_time_ns);
     } else if (const auto times_ns = decode_times(header, payload, file); times_ns.empty()) {
       begin_gap(update, fmt::format("{}: byte {}: the block is invalid", file.name, block.offset));
     } else {
       for (auto first = times_ns.begin(), last = first; first != times_ns.end(); first = last) {
-        last = std::upper_bound(first, times_ns.end(), add_saturating(*first, kIndexIntervalNs));
+        last = std::upper_bound(first, times_ns.end(), add_time_offset(*first, kIndexIntervalNs));
         add_range(*first, last[-1]);
       }
     }
     update.index.max_time_ns = std::max(update.index.max_time_ns, position_.max_time_ns);
     position_.range_offset = block.get_end_offset();
     end_gap(update,
-            add_saturating(std::max(position_.max_time_ns, header.totals.max_time_ns), margin_ns));
+            add_time_offset(std::max(position_.max_time_ns, header.totals.max_time_ns), margin_ns));
   } else if (header.synced_size > 0 && header.watermark_ns != kNoTimeNs) {
-    end_gap(update,
-            add_saturating(std::max(header.watermark_ns, header.totals.max_time_ns), kGapMarginNs));
+    end_gap(update, add_time_offset(std::max(header.watermark_ns, header.totals.max_time_ns),
+                                    kGapMarginNs));
   }
   position_.offset = block.get_end_offset();
   position_.counter_event_count = header.totals.counter_event_count;
   raise_watermark(update, header);
   if (header.kind == BlockKind::kEndOfSeries) {
-    end_gap(update, add_saturating(update.host_watermark_ns, kGapMarginNs));
+    end_gap(update, add_time_offset(update.host_watermark_ns, kGapMarginNs));
     position_.state = State::kClosed;
   } else if (header.kind == BlockKind::kEndOfFile) {
     position_.state = State::kAwaitingNextFile;
@@ -324,7 +324,7 @@ Result<bool> WriterFollower::choose_reference(IndexUpdate& update) {
       } else if (!first.has_value() || reference.counter_ns < first.counter_ns) {
         first = reference;
         is_pending = is_alive && last.kind == BlockKind::kOrdinary &&
-                     last.watermark_ns < add_saturating(reference.time_ns, kRefinementNs);
+                     last.watermark_ns < add_time_offset(reference.time_ns, kRefinementNs);
       }
     }
     if (is_pending) {
@@ -346,9 +346,9 @@ void WriterFollower::begin_gap(IndexUpdate& update, std::string_view cause) {
 
 void WriterFollower::end_gap(IndexUpdate& update, std::int64_t end_ns) {
   if (std::exchange(position_.is_in_gap, false)) {
-    end_ns = std::min(end_ns, add_saturating(update.max_watermark_ns, kMaxGapLeadNs));
+    end_ns = std::min(end_ns, add_time_offset(update.max_watermark_ns, kMaxGapLeadNs));
     update.add_gap(
-        {position_.watermark_ns, std::max(end_ns, add_saturating(position_.watermark_ns, 1))});
+        {position_.watermark_ns, std::max(end_ns, add_time_offset(position_.watermark_ns, 1))});
   }
 }
 
@@ -364,7 +364,7 @@ void WriterFollower::record_death(IndexUpdate& update) {
     update.warnings.push_back(
         fmt::format("{}: the writer ended without its last block", file_->get_file().name));
   }
-  end_gap(update, add_saturating(std::max(time_ns, update.host_watermark_ns), kGapMarginNs));
+  end_gap(update, add_time_offset(std::max(time_ns, update.host_watermark_ns), kGapMarginNs));
   position_.state = State::kDead;
 }
 

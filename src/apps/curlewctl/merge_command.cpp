@@ -71,8 +71,8 @@ Result<TimeSlice> parse_slice(const MergeArguments& arguments) {
 Result<> check_slice_unit(const TimeSlice& slice, StampMerger& merger) {
   constexpr std::int64_t kMinYearNumber = 1970;
   constexpr std::int64_t kMinRealTimeNs = 100'000'000'000'000'000;
-  for (const auto& [name, limit_ns] : {std::pair{"--from", slice.first_ns},
-                                       {"--to", add_saturating(slice.last_ns, std::uint64_t{1})}}) {
+  for (const auto& [name, limit_ns] :
+       {std::pair{"--from", slice.first_ns}, {"--to", add_saturating(slice.last_ns, 1)}}) {
     if (limit_ns >= kMinYearNumber && limit_ns < kMinRealTimeNs) {
       CURLEW_ASSIGN_OR_RETURN(const std::int64_t time_ns, merger.sample_time_ns());
       if (time_ns >= 10 * kMinRealTimeNs) {
