@@ -137,7 +137,7 @@ reads within 50 us, against 23% in 0.3.0. On a replay of that kind, the tuning i
 
 ## Release 0.6.0
 
-A model that had not written the product listed the promises of the brief and the manual, and compared them with the three checks.
+A model that had not written the product listed the promises of the README and the manual, and compared them with the three checks.
 
 | Gap | Now |
 | --- | --- |
@@ -163,7 +163,8 @@ A model that had not written the product listed the promises of the brief and th
 
 | Rule | Failure | Change |
 | --- | --- | --- |
-| `honest_width` | It assumes that a host and its control poll equally often. After those pauses they differ by up to 30 times. | It skips periods in which the host had under half of the control's exchanges with a server. The new `replayed_width` covers all periods with the host's own exchanges, at 1.1 in place of 1.5. |
+| `honest_width` | It assumes that a host and its control poll equally often. After those pauses they differ by up to 30 times. | The reference is the wider of the control and a replay of the host's own honest exchanges. The new `replayed_width` compares replays with and without the liars, at 1.1 in place of 1.5. Skipping periods with unequal exchange counts was tried first, and failed in holdover. |
 | `relay_reply` | Its unconnected socket took a datagram with zero timestamps for a reply, twice. The sender was not identified. | It connects, and checks the origin timestamp. |
 | `audit_served`, as first written | The audit dates an answer by its estimate, up to 0.4 ms from the served time. A new reader of a deleted page has no answer while the others do. A bound of 50,001 ns preceded the audit's crossing by 37 us, because the time and the ends are rounded separately. | It uses the answer's whole interval, needs all clients to be unanswered, and allows 1 ns. |
+| The stream's recovery within 120 s | At a load average of 500, three runs missed it. The rules ran for minutes in the interpreter of the links' proxies, and judged a state from before the timeout. | The proxies have their own process, each revision is checked once, and the judged state follows the timeout. |
 | `shedding_isolation`, as first written | At a load average of 200, the scripted servers really were late. | It applies to servers with at most two late replies, and prints their number. On a busy machine that can be 0. |

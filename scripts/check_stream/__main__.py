@@ -30,13 +30,14 @@ def wait_for_recovery(fleet: Fleet) -> list[tuple[str, str]]:
     """Returns the violations, once none is left that a later revision could end."""
     deadline = time.monotonic() + RECOVERY_TIMEOUT
     while True:
+        is_late = time.monotonic() > deadline
         fleet.record_manifests()
         fleet.record_readers()
         for name in fleet.processes:
             fleet.inspect_process(name)
         violations = list(check_record(fleet.record))
         rules = {rule for rule, _ in violations}
-        if not rules or not rules <= set(FINAL_RULES) or time.monotonic() > deadline:
+        if not rules or not rules <= set(FINAL_RULES) or is_late:
             return violations
         time.sleep(1)
 

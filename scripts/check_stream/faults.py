@@ -75,10 +75,8 @@ class FaultInjector:
         links = [link for link in network.urls if node in link]
         links = generator.sample(links, generator.choice([len(links), len(links) // 2 + 1]))
         self.log_event("links", links)
-        network.cut_links += links
-        yield
-        for link in links:
-            network.cut_links.remove(link)
+        with network.cut_links(links):
+            yield
 
     @contextlib.contextmanager
     def fail_writes(self, merger: str) -> Iterator[None]:

@@ -57,7 +57,6 @@ class Fleet(contextlib.ExitStack):
         self.generator = generator
         self.route_floors = route_floors
         self.mergers = [f"merger{index}" for index in range(generator.choice([2, 3, 3, 4]))]
-        self.network = Network()
         self.certificates = directory / "certificates"
         self.processes: dict[str, tuple[Process, contextlib.ExitStack]] = {}
         self.serial_numbers = itertools.count(1)
@@ -75,6 +74,8 @@ class Fleet(contextlib.ExitStack):
         while len(ports) < len(nodes):
             ports.add(find_free_port(socket.SOCK_STREAM))
         self.addresses = {node: (address, port) for node, port in zip(nodes, ports, strict=True)}
+        links = itertools.product([*self.mergers, "reader"], self.addresses)
+        self.network = Network({link: self.addresses[link[1]] for link in links})
         self.record = record.Record(
             [f"{host}/{series}.stamps" for host in HOST_RATES for series in SERIES],
             time.time_ns() // record.SLICE_NS * record.SLICE_NS,
@@ -95,8 +96,6 @@ class Fleet(contextlib.ExitStack):
         (self.directory / "logs").mkdir()
         self.callback(self.kill_processes)
         self.start_daemons()
-        for link in itertools.product([*self.mergers, "reader"], self.addresses):
-            self.network.add_link(link, self.addresses[link[1]])
         for node in self.addresses:
             (self.directory / node).mkdir()
         for name in self.process_names:
@@ -316,7 +315,7 @@ class Fleet(contextlib.ExitStack):
         self.record.appends = np.sort(np.concatenate(logs), order="event_id")
         self.record.batch_events = self.merge_files("batch", ["host?", "archive/*/*", "lost/*/*"])
         if any(self.directory.glob("lost/*/*/*.stamps")):
-            self.record.lost_ids = self.merge_files("lost-batch", ["lost/*/*"])["event_id"]
+            self.record.lost_ids = np.sort(self.merge_files("lost-batch", ["lost/*/*"])["event_id"])
         if self.restored_names:
             restored_ids = self.merge_files("restored-batch", ["backup/host?"])["event_id"]
             self.record.lost_ids = np.setdiff1d(self.record.lost_ids, restored_ids)
@@ -327,4 +326,4 @@ class Fleet(contextlib.ExitStack):
             self.record.diverged_starts_ns.update(np.array(times, "datetime64[ns]").tolist())
         for run in self.record.readers:
             log_path = self.directory / f"logs/{run.name}.revisions"
-            run.revisions = record.load_revisions(log_path, self.record.sources)
+            record.load_new_revisions(run, log_path, self.record.sources)

@@ -55,6 +55,7 @@ class ReaderRun:
     from_ns: int
     accepted_states: tuple[str, ...]
     is_running: bool = True
+    loaded_size: int = 0  # Of its file of records.
     revisions: list[Revision] = dataclasses.field(default_factory=list)
 
 
@@ -78,6 +79,11 @@ class Record:
     absent_listed_files: list[str] = dataclasses.field(default_factory=list)
     max_memory_mib: float = 0
     unexpected_exits: list[str] = dataclasses.field(default_factory=list)
+
+    @functools.cached_property
+    def passed_checks(self) -> set[object]:
+        """Keys of the checks that need no repetition. A copy of the record starts without any."""
+        return set()
 
     @functools.cached_property
     def appended_ids(self) -> Array:
@@ -119,12 +125,13 @@ def renumber_sources(events: Array, names: list[str], sources: list[str]) -> Arr
     return events
 
 
-def load_revisions(log_path: Path, sources: list[str]) -> list[Revision]:
+def load_new_revisions(run: ReaderRun, log_path: Path, sources: list[str]) -> None:
     lines = log_path.read_text().split("\n")[:-1] if log_path.exists() else []
-    if not lines:
-        return []
-    with log_path.with_suffix(".npy").open("rb") as data:
-        return [
-            Revision(description, renumber_sources(np.load(data), names, sources))
-            for description, names in map(json.loads, lines)
-        ]
+    if new_lines := lines[len(run.revisions) :]:
+        with log_path.with_suffix(".npy").open("rb") as data:
+            data.seek(run.loaded_size)
+            run.revisions += [
+                Revision(description, renumber_sources(np.load(data), names, sources))
+                for description, names in map(json.loads, new_lines)
+            ]
+            run.loaded_size = data.tell()

@@ -16,6 +16,19 @@ MEMORY_LIMIT_MIB = 128  # --max-memory-mib, and as much for the program and its 
 FINAL_RULES = ("final_events", "final_state", "copies")
 
 
+def check_once(record: Record, key: object, violations: Violations) -> list[tuple[str, str]]:
+    """Skips the generator `violations` if the check with `key` has passed before."""
+    if not (found := [] if key in record.passed_checks else list(violations)):
+        record.passed_checks.add(key)
+    return found
+
+
+def is_lost(record: Record, events: Array) -> Array:
+    first_indexes = np.searchsorted(record.lost_ids, events["event_id"], "left")
+    end_indexes = np.searchsorted(record.lost_ids, events["event_id"], "right")
+    return np.asarray(first_indexes < end_indexes)
+
+
 def get_sort_times(events: Array) -> Array:
     return np.where(events["synchronized"], events["time_ns"], events["estimate_ns"])
 
@@ -126,11 +139,14 @@ def check_final_revision(record: Record, revision: Revision, expected: Array) ->
         yield "final_state", f"it still lacks {lacking_hosts}"
     if (
         description["from_ns"] in record.diverged_starts_ns
-        and np.isin(revision.events["event_id"], record.lost_ids).any()
+        and is_lost(record, revision.events).any()
     ):
         return  # The host's disk and the only copy were both lost, and the reader has said so.
-    is_lost = np.isin(expected["event_id"], record.lost_ids)
-    if len(ids := np.setdiff1d(expected["event_id"][~is_lost], revision.events["event_id"])):
+    if len(
+        ids := np.setdiff1d(
+            expected["event_id"][~is_lost(record, expected)], revision.events["event_id"]
+        )
+    ):
         yield "final_events", f"it lacks {len(ids)} events, such as {int(ids[0]):#x}"
     # A lost event that the stream never saw changes the flags of its neighbours in the batch merge.
     elif description["from_ns"] > record.disk_loss_ns and not np.array_equal(
@@ -144,7 +160,8 @@ def check_reader(record: Record, run: ReaderRun, batch: dict[int, Array]) -> Vio
     violations: list[tuple[int, tuple[str, str]]] = []
     for revision in run.revisions:
         start_ns = revision.description["from_ns"]
-        found = list(check_revision(record, revision, batch.get(start_ns, revision.events[:0])))
+        expected = batch.get(start_ns, revision.events[:0])
+        found = check_once(record, id(revision), check_revision(record, revision, expected))
         earlier = latest.get(start_ns)
         if revision.description["replaces_earlier"] != bool(earlier) or (
             not earlier and start_ns != run.from_ns + len(latest) * SLICE_NS
@@ -160,7 +177,10 @@ def check_reader(record: Record, run: ReaderRun, batch: dict[int, Array]) -> Vio
         if start_ns not in latest:
             violations.append((start_ns, ("final_events", "the reader has not got it")))
             break
-        found = list(check_final_revision(record, latest[start_ns], batch[start_ns]))
+        revision = latest[start_ns]
+        found = check_once(
+            record, (id(revision), "final"), check_final_revision(record, revision, batch[start_ns])
+        )
         violations += [(start_ns, violation) for violation in found]
     for start_ns, (rule, details) in violations:
         yield rule, f"reader {run.name}, slice from {start_ns}: {details}"
@@ -186,7 +206,7 @@ def check_manifests(record: Record) -> Violations:
 
 
 def check_record(record: Record) -> Violations:
-    yield from check_batch_merge(record)
+    yield from check_once(record, "batch", check_batch_merge(record))
     batch = select_batch_events(record)
     for run in record.readers:
         yield from check_reader(record, run, batch)

@@ -5,9 +5,9 @@ polls at other instants, so that comparison is by period and not by answer. The 
 the host's own exchanges without those of the liars.
 """
 
-from collections import Counter, defaultdict
+from collections import defaultdict
 
-from check_promises.checks.bound import check_coverage
+from check_promises.checks.bound import MAX_BOUND_NS, check_coverage
 from check_promises.checks.ground_truth import GroundTruth
 from check_promises.checks.verdict import Verdict
 from check_promises.record import Answer, Record
@@ -35,7 +35,7 @@ def check_liars(record: Record, truth: GroundTruth) -> Verdict:
         for name, host in truth.hosts.items()
         if host["lie"] == _CONTROL_LIE and not host["has_faults"]
     }
-    answer_count = period_count = width_count = replayed_count = 0
+    answer_count = period_count = replayed_count = 0
     for name, host in truth.hosts.items():
         if host["lie"] == _CONTROL_LIE:
             continue
@@ -48,15 +48,21 @@ def check_liars(record: Record, truth: GroundTruth) -> Verdict:
             common_periods = sorted(periods.keys() & control.keys())
             verdict.require(common_periods, f"answers of a control host beside {name}")
             period_count += len(common_periods)
+            rows = [
+                row
+                for event in record.find_events("replay", subject=name)
+                for row in event["widths_ns"]
+            ]
             for period in common_periods:
                 _compare_error(truth, name, periods[period], control[period], verdict)
-                if _has_comparable_polls(record, name, control_host, period):
-                    width_count += 1
-                    _compare_width(name, periods[period], control[period], verdict)
-            replayed_count += _compare_replays(record, name, verdict)
+                # After a server's pause, each host lowers its poll rate by another factor.
+                widths_ns = [answer.width_ns for answer in control[period]]
+                widths_ns += [row[2] for row in rows if row[0] // _PERIOD_NS == period]
+                _compare_width(name, periods[period], max(widths_ns), verdict)
+            _compare_replays(name, rows, verdict)
+            replayed_count += len(rows)
     verdict.require_count(answer_count, f"answers under {len(told_lies)} kinds of lie")
     verdict.require_count(period_count, "periods compared with a host whose liars are silent")
-    verdict.require_count(width_count, "of those with comparable poll rates")
     verdict.require_count(replayed_count, "widths compared with a replay without the liars")
     return verdict
 
@@ -73,31 +79,13 @@ def _group_by_period(answers: list[Answer]) -> dict[int, list[Answer]]:
     }
 
 
-def _has_comparable_polls(record: Record, host: str, control_host: str, period: int) -> bool:
-    """After a server's pause or outage, each host lowers its poll rate by another factor."""
-    counts, control_counts = (
-        Counter(
-            server
-            for event in record.find_events("replay", subject=name)
-            for server, times_ns in event["honest_exchange_times_ns"].items()
-            for time_ns in times_ns
-            if time_ns // _PERIOD_NS in (period - 1, period)
-        )
-        for name in (host, control_host)
-    )
-    return all(2 * counts[server] >= count for server, count in control_counts.items())
-
-
-def _compare_replays(record: Record, host: str, verdict: Verdict) -> int:
-    """Returns the number of compared widths."""
-    events = record.find_events("replay", subject=host)
-    rows = [row for event in events for row in event["widths_ns"]]
+def _compare_replays(host: str, rows: list[list[int]], verdict: Verdict) -> None:
+    """A row is a time, the width with the liars or None, and the width without them."""
     for time_ns, width_ns, _ in rows:
         honest_width_ns = max(row[2] for row in rows if abs(row[0] - time_ns) < _UPDATE_INTERVAL_NS)
-        if width_ns is None or width_ns > _MAX_REPLAYED_WIDTH_RATIO * honest_width_ns:
+        if (width_ns or MAX_BOUND_NS) > _MAX_REPLAYED_WIDTH_RATIO * honest_width_ns:
             detail = f"width of {width_ns} ns at {time_ns}, honest {honest_width_ns} ns"
             verdict.add_violation("replayed_width", host, detail)
-    return len(rows)
 
 
 def _compare_error(
@@ -111,9 +99,8 @@ def _compare_error(
 
 
 def _compare_width(
-    host: str, answers: list[Answer], control: list[Answer], verdict: Verdict
+    host: str, answers: list[Answer], honest_width_ns: int, verdict: Verdict
 ) -> None:
-    honest_width_ns = max(answer.width_ns for answer in control)
     narrowest = min(answers, key=lambda answer: answer.width_ns)
     if narrowest.width_ns > _MAX_WIDTH_RATIO * honest_width_ns:
         detail = f"width of {narrowest.width_ns} ns, honest {honest_width_ns} ns: {narrowest}"

@@ -1,7 +1,6 @@
 """Replays a daemon's own exchanges with and without its liars, and records both widths."""
 
 import csv
-from collections import defaultdict
 from pathlib import Path
 
 import programs
@@ -11,6 +10,7 @@ from check_promises.record import Recorder
 Row = dict[str, str]
 
 _QUERY_INTERVAL_NS = 250_000_000
+_MAX_HOLDOVER_NS = 150 * 10**9
 
 
 def record_replays(recorder: Recorder, host: str, trace_path: Path, liars: list[str]) -> None:
@@ -21,7 +21,7 @@ def record_replays(recorder: Recorder, host: str, trace_path: Path, liars: list[
     counters = [int(row["counter_receive"]) for row in exchanges]
     other_rows = [
         {"kind": "query", "counter_receive": str(counter)}
-        for counter in range(min(counters), max(counters), _QUERY_INTERVAL_NS)
+        for counter in range(min(counters), max(counters) + _MAX_HOLDOVER_NS, _QUERY_INTERVAL_NS)
     ]
     # The replay drops such an exchange, but counts its server.
     other_rows += [exchanges[0] | {"server": name, "server_receive_ns": "-1"} for name in liars]
@@ -29,13 +29,9 @@ def record_replays(recorder: Recorder, host: str, trace_path: Path, liars: list[
         _replay_rows(trace_path.with_suffix(".replay.csv"), selected_rows + other_rows)
         for selected_rows in (exchanges, honest_rows)
     )
-    exchange_times_ns = defaultdict(list)
-    for row in honest_rows:
-        exchange_times_ns[row["server"]].append(int(row["server_receive_ns"]))
     recorder.add_event(
         "replay",
         host,
-        honest_exchange_times_ns=exchange_times_ns,
         widths_ns=[
             [int(honest["time_ns"]), _get_width_ns(answer), _get_width_ns(honest)]
             for answer, honest in zip(answers, honest_answers, strict=True)
