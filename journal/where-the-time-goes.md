@@ -67,12 +67,30 @@ The last two miss the target of two points. The live hosts sent 3.21 requests a 
 
 **The total CPU time did not fall:** what the tick saves, each shard now spends on emulators and bundles for all 20 servers instead of its own site's.
 
-## What stands in the way
+## Changes before the third run
 
-- **Wake-ups.** A daemon takes 147 us for an exchange, against 45 us for a bare process in a crowd of 1,000. It wakes 2.3 times for each, and its profile is flat:
-  the entries of `ppoll` and `clock_gettime` lead it, which suggests cold caches and page tables. With the emulators and servers, an exchange takes 218 us against 60.
-- **Stolen cores.** A shard cannot move a running daemon, so a machine that loses 40% of its cores for a minute makes the run invalid at a mean load of 80%. Weights from the warmup did not predict which would.
-- **The read of the score.** Each shard reads every batch with its own query, and decodes it into dense arrays. One query for each shard, decoded in place, should reach about 10 s. It was not built.
+The machine for these figures was shared and itself had 10 to 40% of its cores stolen, so variants ran at the same time. For the daemon, each of eight variants had an eighth of the 1,000 hosts of one run.
+The noise is about 3%.
+
+| Change | Gain by itself |
+| --- | --- |
+| 2 ms of timer slack (measured with 4 ms) | 6% of a daemon's CPU time |
+| The daemon maps its fault file, instead of reading it at each event | At most 7%, measured without the file |
+| `SCHED_BATCH` for the daemons | None in the daemon. It keeps them from preempting the emulators, and was not measured alone. |
+| The relays' emulators use the fleet's tick, instead of one of 180 us | With the previous row, the bench's context switches fell from 19,800 to 13,900 a second, and its CPU time from 1.42 to 1.28 cores. |
+| All four, with 500 hosts | 3.42 to 2.90 cores, with 6% fewer exchanges |
+| The daemons' nice value rises with their number, up to 19 | At nice 10, 125 runnable daemons leave an emulator 7% of a core. With 1,000 hosts on four contended cores, the worst packet was 4.8 s late against 7.5 s, in one run each. Probes were later, and both runs were invalid. |
+| Not kept: no address randomization; a static C++ library and no PIE; a heap on huge pages | 4%, 5% and none. The first two weaken a packaged program for a gain near the noise. |
+| Reading the score: 64 batches in a query, binary results, and merging in place | `results show` of 40 shards, 4,880 batches and three stores went from 40 s to 9 s. Its own CPU time, which is mostly the merging, went from 18 s to 3.6 s. |
+| A shard verifies every copy of only its own batches | A third of the bytes at the end of a run. Only the cluster shows this. |
+
+A lower priority could hide an overload, by moving the delay from the emulators into the daemons, where nothing measured it. So each request now reports how late the daemon read
+the previous reply, and the rule of 1% applies to those reads too.
+
+**The gap in the bounds was a bug of the bench.** It was there with 200 hosts in a valid run too: 15.8% of the bounds were within 50 us, against 19.4% simulated. The sites with a PTP server differed most.
+The tunnel timed the second NTP request of a pair at the first reply's modelled arrival, but not the second `Delay_Req`, which therefore never found its host awake. With that fixed, the share was 17.2%.
+A simulation that restarts every daemon at the hand-over gives 18.1%. That restart costs 1.3 points in this run of 4 minutes, and 0.3 in one of 10 minutes.
+The different request rates were a wrong lead: `simulate` counts the warmup and the PTP requests, and `live` does not.
 
 ## The third question for a cluster
 
@@ -81,6 +99,22 @@ which leaves 2.2 to 3.1 cores. On one machine with about that much left, 1,000 h
 
 Is the run of 40,000 valid on 80 machines of 8 cores, with shares within two points of `simulate`? Does the power loss of one of three stores lose an acknowledged batch?
 How long do 80 shards take to read the score at once?
+
+## The third table
+
+Seed 7104, at 2d0e5029, on 80 machines of 8 cores. The 16 that run a server had 417 hosts, and the others 521. The three stores had machines of their own.
+
+**The run took 718 s against about 685 s. It was invalid, because 1.7% of the packets of one shard were late.**
+
+| Phase | Limit | Finished at: half, 90%, last (s) | Share of the cores up to the 90% | Why the last were last |
+| --- | --- | --- | --- | --- |
+| Warmup | 18 s: 11,300 core-seconds, with every shard's copy of the relays | 21, 29, 36 | Computing 59%, stolen 3%, waiting for other shards 38% | Stolen cores |
+| Hand-over and scored run | 662 s; 48 cores for 800,000 exchanges a second | 698, 699, 700 | Computing 18%, kernel and sending 24%, stolen 5%, disk 2%, idle 51%. That is 266 cores. | |
+| One reply | No added delay | | | 533,000 were over 1 s late, about 0.06%, and the worst 5.1 s. Three machines had 58 to 68% of their cores stolen. |
+| Reading the score | About 5 s | 715, 716, 718 | Computing 7%, kernel and sending 8%, stolen 1%, waiting for the stores 84% | 80 shards read 9,760 batches each from three stores. It took 18 s, against 228 s for half as many. |
+
+One store lost its power for 90 s during the run, and all three lost it after the end. Each then had all 9,760 acknowledged batches, with the checksums that the shards had logged.
+16.1% of the bounds were within 50 us, against 17.3% in a simulation of 10,000 hosts.
 
 ## The fourth question for a cluster
 
