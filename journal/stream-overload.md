@@ -40,6 +40,9 @@ The first three were rejected on paper.
 | A backlog of 20 slices, in which one source or all pause for 2 s (`test_stream_backlog.py`) | The slices are merged twice | Each is merged once |
 | 20 sources that lag by up to 20 s, in 20 worlds of `StreamModelTest`; most merges of a slice, without and with the deferral | 17 to 34 | 2 |
 
+Two mergers with 4,000 sources behind one nginx worker did not separate the builds, on a machine with a load of 85 to 565. The old one took 83 and 92 s and the new one 88 and 66 s. The old one
+had no result once, and the new one twice, within limits of 100 to 140 s. In the run of 66 s, the mergers opened exactly 8,000 connections, and the worker spent 41 core-seconds before the first slice.
+
 The costs are these. A host that hangs during a backlog delays it once by up to 11 s instead of 1 s. While one host lags by up to five minutes, the late events of the others wait
 as long for their revision. Hosts that lag by more than that defer nothing, so each can still cause a revision. The median has no upper limit, because any limit
 brings the timeouts back under enough load. So with six sources of which half took 25 s, a review saw live slices delayed by 25 s.
