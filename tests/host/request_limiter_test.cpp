@@ -212,6 +212,66 @@ TEST_F(RequestLimiterTest, ReportedQueueHalvesTheRateOnlyAfterALoss) {
   EXPECT_EQ(get_rate(), 0.3125);
 }
 
+/// The parameter selects interleaved mode, in which a reply reports the previous request's wait.
+class ReportedWaitTest : public RequestLimiterTest, public testing::WithParamInterface<bool> {
+ protected:
+  void SetUp() override { add_replies(10, 100us); }
+
+  void add_waiting_reply(Duration wait, bool follows_loss = false) {
+    const Duration previous_wait = std::exchange(last_wait, wait);
+    residence_time = 5us + (GetParam() ? previous_wait : wait);
+    add_reply(100us + wait, follows_loss);
+  }
+
+  Duration last_wait{};
+};
+
+INSTANTIATE_TEST_SUITE_P(Interleaved, ReportedWaitTest, testing::Bool());
+
+TEST_P(ReportedWaitTest, JitterAndRandomLossLeaveTheRegularPolls) {
+  for (const Duration mean_wait : {500us, 2000us, 20'000us}) {
+    constexpr int kReplyCount = 20'000;
+    const CounterTime start_time = now;
+    for (int index = 0; index < kReplyCount; ++index) {
+      add_waiting_reply(draw_delay(mean_wait), random_engine() % 100 == 0);
+    }
+    EXPECT_GT(kReplyCount / to_seconds(now - start_time), 0.85) << mean_wait.count();
+  }
+}
+
+TEST_P(ReportedWaitTest, RepeatedStallsLeaveTheRegularPolls) {
+  for (int stall_index = 0; stall_index < 50; ++stall_index) {
+    // The requests of a stall are all answered at its end.
+    for (Duration wait = 1s * (1 + random_engine() % 5); wait > 0s; wait -= 1s) {
+      add_waiting_reply(wait);
+    }
+    for (int index = 0; index < 15; ++index) {
+      add_waiting_reply(0s);
+      ASSERT_GE(get_rate(), stall_index == 0 ? 0.5 : 1);
+    }
+  }
+}
+
+TEST_P(ReportedWaitTest, OneGrowthShedsRegularPollsOnlyWhileAFullBufferIsRemembered) {
+  for (int index = 0; index < 5; ++index) {
+    add_waiting_reply(20ms, true);
+  }
+  for (const auto& [reply_count, expected_rate] : {std::pair{100, 0.625}, std::pair{2000, 1.0}}) {
+    for (int index = 0; index < reply_count; ++index) {
+      add_waiting_reply(index % 2 * 400us);
+    }
+    add_waiting_reply(15ms);
+    EXPECT_EQ(get_rate(), expected_rate);
+  }
+}
+
+TEST_P(ReportedWaitTest, GrowingQueueShedsRegularPolls) {
+  for (Duration wait = 100ms; wait < 20s; wait *= 2) {
+    add_waiting_reply(wait);
+  }
+  EXPECT_LT(get_rate(), 0.2);
+}
+
 TEST_F(RequestLimiterTest, ClientOfASlowServerReactsLateAndHoldsItsRate) {
   residence_time = 50us;
   add_replies(10, 100us);

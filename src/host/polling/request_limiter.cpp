@@ -39,6 +39,13 @@ constexpr int kMinReportedQueueLength = 32;
 constexpr Duration kMinReportedWait = 250us;
 /// A host that starts while the buffer is full never sees the service time itself.
 constexpr Duration kMaxServiceTime = 1ms;
+/// The time constant with which the longest residence time is forgotten.
+constexpr int kResidenceMemoryReplyCount = 64;
+/// A full buffer gives this many waits in a row that differ by at most this fraction.
+constexpr int kStandingWaitCount = 4;
+constexpr int kSteadyWaitDivisor = 16;
+/// Clients that shed load keep a buffer from filling again, so they must remember that it did.
+constexpr Duration kSaturationMemory = 30min;
 /// A reported queue counts as full for this many replies after a loss. The clients of a full buffer
 /// then shed more than the excess, so that it drains.
 constexpr int kLossMemoryReplyCount = 4;
@@ -115,7 +122,8 @@ void RequestLimiter::update_rate(const ReplyTiming& reply, double demand, Durati
   if (gap < Duration::zero() && -gap > kMaxRequestInterval) [[unlikely]] {
     // The counter has jumped backward.
     halving_time_.reset();
-    last_halving_time_ = hold_end_time_ = pause_end_time_ = CounterTime::min();
+    last_halving_time_ = saturation_end_time_ = hold_end_time_ = pause_end_time_ =
+        CounterTime::min();
   }
   const bool has_load_evidence =
       overloaded_reply_count_ > 0 || reply.server_load == ServerLoad::kBusy;
@@ -124,9 +132,21 @@ void RequestLimiter::update_rate(const ReplyTiming& reply, double demand, Durati
       measure_delay_growth(delay_s, gap_s) /
       (is_queue_reported ? kMinGrowthThresholdS
                          : compute_growth_threshold_s(gap_s, has_load_evidence, reply.server_load));
+  const bool has_grown_before = std::exchange(has_grown_, growth > 1);
+  const bool has_dropped = is_queue_reported && lossy_reply_count_ > 0;
+  if (has_dropped && steady_wait_count_ == kStandingWaitCount) [[unlikely]] {
+    saturation_end_time_ = reply.receive_time + kSaturationMemory;
+  }
+  // Jitter and stalls do not grow twice in a row. An interleaved reply reports the previous
+  // request's wait, so this goes by the server, not by the reply.
+  const bool may_be_jitter = max_residence_time_ - service_time_ > kMinReportedWait &&
+                             reply.receive_time >= saturation_end_time_;
+  const bool is_overloaded =
+      may_be_jitter ? has_grown_ && has_grown_before : has_grown_ || has_dropped;
   // A request from before the last halving shows the load that caused it.
-  if ((growth > 1 || (is_queue_reported && lossy_reply_count_ > 0)) &&
-      reply.send_time >= last_halving_time_) [[unlikely]] {
+  if ((is_overloaded || (has_grown_ && limit_.rate > 1)) && reply.send_time >= last_halving_time_)
+      [[unlikely]] {
+    sheds_regular_polls_ |= is_overloaded;
     halving_time_ = halving_time_.value_or(reply.send_time + get_reaction_delay(poll_interval));
     is_hold_due_ |= growth > kMinHoldGrowth && delay_s > kMinHoldDelayS;
   }
@@ -170,8 +190,9 @@ void RequestLimiter::halve_rate(const ReplyTiming& reply, Duration poll_interval
   pause_end_time_ = std::max(
       pause_end_time_,
       reply.send_time + round_to_duration(kMinGapShare * to_nanoseconds(poll_interval) / rate));
-  const double min_rate =
-      rate > kHeadroom ? 1 : to_seconds(poll_interval) / to_seconds(kMaxRequestInterval);
+  const double min_rate = !std::exchange(sheds_regular_polls_, false) || rate > kHeadroom
+                              ? 1
+                              : to_seconds(poll_interval) / to_seconds(kMaxRequestInterval);
   rate = std::max(rate / 2, std::min(min_rate, 1.0));
   // The extra polls of the current interval keep their times.
   last_halving_time_ = std::max(
@@ -206,6 +227,12 @@ bool RequestLimiter::detect_reported_queue(Duration residence_time) {
   if (residence_time > Duration::zero()) {
     service_time_ = std::min(service_time_, residence_time);
   }
+  const Duration change = residence_time - std::exchange(last_residence_time_, residence_time);
+  steady_wait_count_ = abs(change) <= residence_time / kSteadyWaitDivisor
+                           ? std::min(steady_wait_count_ + 1, kStandingWaitCount)
+                           : 1;
+  max_residence_time_ = std::max(
+      residence_time, max_residence_time_ - max_residence_time_ / kResidenceMemoryReplyCount);
   return residence_time >
          std::clamp(kMinReportedQueueLength * service_time_, kMinReportedWait, kMaxServiceTime);
 }

@@ -33,6 +33,10 @@ struct ReplyTiming {
 /// rate. The evidence of load is a recent halving, or ServerLoad::kBusy. With
 /// ServerLoad::kIdle a growth is probably the network's, so the first halving needs a larger one,
 /// and each prompt reply raises a rate of under 1 by kIdleRateIncrease.
+///
+/// A wait that the server reports costs no accuracy. Such a server therefore loses regular polls
+/// only if the round trip grows twice in a row, unless a loss behind a standing wait has recently
+/// shown its buffer full.
 class RequestLimiter {
  public:
   static constexpr double kRateIncrease = 0.05;
@@ -63,7 +67,7 @@ class RequestLimiter {
   void update_rate(const ReplyTiming& reply, double demand, Duration poll_interval);
   void update_resume_time();
   void halve_rate(const ReplyTiming& reply, Duration poll_interval);
-  /// Updates the service time.
+  /// Updates the statistics of the residence time.
   [[nodiscard]] bool detect_reported_queue(Duration residence_time);
 
   RequestLimit limit_;
@@ -76,6 +80,8 @@ class RequestLimiter {
   double last_delay_s_ = 0;
   std::array<float, 8> recent_delays_s_{};
   std::size_t reply_count_ = 0;
+  /// Whether the last round trip grew by more than the threshold.
+  bool has_grown_ = false;
   /// The number of further replies for which the last loss counts.
   int lossy_reply_count_ = 0;
   /// The number of further replies for which the last halving counts.
@@ -84,11 +90,20 @@ class RequestLimiter {
   CounterTime last_halving_time_ = CounterTime::min();
   /// When the pending halving is due.
   std::optional<CounterTime> halving_time_;
+  /// Whether it may take the rate below 1.
+  bool sheds_regular_polls_ = false;
   /// Whether a hold follows it, during which the rate does not rise.
   bool is_hold_due_ = false;
   CounterTime hold_end_time_ = CounterTime::min();
   /// The lowest positive residence time.
   Duration service_time_ = std::chrono::seconds{1};
+  /// The longest recent one.
+  Duration max_residence_time_{};
+  Duration last_residence_time_{};
+  /// The number of nearly equal residence times up to the last one.
+  int steady_wait_count_ = 0;
+  /// Until then, the server counts as one whose buffer has been full.
+  CounterTime saturation_end_time_ = CounterTime::min();
 };
 
 }  // namespace curlew
