@@ -164,8 +164,21 @@ The limiter withdraws *necessary* requests, so it needs strong evidence and must
 `LongRouteAndLossCostNothing`. One class with both sets of rules would have every case that the two have. So both stay, each with its own invariant.
 The exception for PTP had no test, and now has `KeepsItsRegularPollsBehindALongQueue`.
 
-A server that stalls for 1 to 5 s about every 20 s is taken for an overloaded one. Real daemons then polled it once in 15 to 47 s, and their bounds grew from 45 to between 150 and 190 us.
-A stall and a queue that the fleet has drained both show as a late reply and then prompt ones. Fast recovery for servers whose load is unmeasured is untried; it would also apply to a fleet that starts in overload.
+## Reported waits
+
+A real server that stalled for 1 to 5 s about every 20 s was polled once in 15 to 47 s. In `compare` on a loaded machine, hosts sent 0.03 requests a second and answered 74% of the time.
+One reply in ten is a new maximum of the last ten, whatever the rate. With a threshold of 1 ms for reported waits, each of them halved the rate, which outweighs a rise of 5% for each reply.
+
+For a server that has recently reported a wait, one growth now sheds only extra polls. This goes by the server, because an interleaved reply reports the wait of the previous request.
+
+| Regular polls of such a server are shed after | `overload-1000000-arrival`: bounds within 50 us, three seeds |
+| --- | --- |
+| Any growth, or a loss with a reported wait (before) | 88, 91, 67% |
+| Two growths in a row, or a loss with a wait near the longest | 67, 59, 30%: the queue stands at 5 to 10 ms |
+| **Two growths in a row; or as before, for 30 minutes after a loss behind four equal waits** | 79, 90, 66% |
+
+Over 70 minutes, the first and the last variant give 65 and 64%. A server with a constant residence time is treated as before.
+A server that stamps on dequeue cannot report a stall, so its stalls still halve the rate. A full buffer whose waits vary by over 1/16 is recognized late or never; that is untested.
 
 ## Details of the limiter
 
