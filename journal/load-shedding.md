@@ -169,15 +169,19 @@ The exception for PTP had no test, and now has `KeepsItsRegularPollsBehindALongQ
 A real server that stalled for 1 to 5 s about every 20 s was polled once in 15 to 47 s. In `compare` on a loaded machine, hosts sent 0.03 requests a second and answered 74% of the time.
 One reply in ten is a new maximum of the last ten, whatever the rate. With a threshold of 1 ms for reported waits, each of them halved the rate, which outweighs a rise of 5% for each reply.
 
-For a server that has recently reported a wait, one growth now sheds only extra polls. This goes by the server, because an interleaved reply reports the wait of the previous request.
+A server that has reported a wait in the last 30 minutes now needs two growths in a row, at the threshold without evidence of load. This goes by the server, because an interleaved reply reports the wait of the previous request.
 
-| Regular polls of such a server are shed after | `overload-1000000-arrival`: bounds within 50 us, three seeds |
+| Polls of such a server are shed after | `overload-1000000-arrival`: bounds within 50 us, three seeds |
 | --- | --- |
 | Any growth, or a loss with a reported wait (before) | 88, 91, 67% |
 | Two growths in a row, or a loss with a wait near the longest | 67, 59, 30%: the queue stands at 5 to 10 ms |
-| **Two growths in a row; or as before, for 30 minutes after a loss behind four equal waits** | 79, 90, 66% |
+| Two growths in a row; or as before, for 30 minutes after a loss behind four equal waits. One growth sheds extra polls. | 79, 90, 66% |
+| **The same, but one growth sheds nothing** | 89, 92, 71% |
 
-Over 70 minutes, the first and the last variant give 65 and 64%. A server with a constant residence time is treated as before.
+A path behind a TCP queue needs its extra polls, and one halving lowered the threshold enough for that queue to cause the next. The last variant has a cost:
+with arrival timestamps and unlimited buffers, `congestion-100000-5us` has waits of 57 to 76 ms, against 8 to 11 ms. Its bounds are unchanged.
+
+Over 70 minutes, the first and the third variant give 65 and 64%. A server with a constant residence time is treated as before.
 A server that stamps on dequeue cannot report a stall, so its stalls still halve the rate. A full buffer whose waits vary by over 1/16 is recognized late or never; that is untested.
 
 ## Details of the limiter

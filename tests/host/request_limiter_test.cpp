@@ -53,7 +53,7 @@ class RequestLimiterTest : public testing::Test {
 
 TEST_F(RequestLimiterTest, RandomRepliesKeepTheInvariant) {
   int halving_count = 0;
-  for (int path_index = 0; path_index < 200; ++path_index) {
+  for (int path_index = 0; path_index < 300; ++path_index) {
     limiter = {};
     const Duration mean_delay = 10us * (1 << random_engine() % 16);
     // A server's timestamps can have any order.
@@ -63,7 +63,8 @@ TEST_F(RequestLimiterTest, RandomRepliesKeepTheInvariant) {
     int loss_end_index = 0;
     for (int index = 0; index < 500; ++index) {
       demand = random_engine() % 50 == 0 ? static_cast<double>(1 + random_engine() % 8) : demand;
-      const bool is_queued = random_engine() % 20 == 0;
+      // The servers of the last paths report no wait.
+      const bool is_queued = random_engine() % 20 == 0 && path_index < 200;
       const bool follows_loss = random_engine() % 5 == 0;
       loss_end_index = follows_loss ? index + 4 : loss_end_index;
       residence_time = service_time + (is_queued ? 100ms : 0ms);
@@ -82,7 +83,7 @@ TEST_F(RequestLimiterTest, RandomRepliesKeepTheInvariant) {
       }
     }
   }
-  EXPECT_GT(halving_count, 1000);
+  EXPECT_GT(halving_count, 1500);
 }
 
 TEST_F(RequestLimiterTest, RateStaysAboveARandomDemandWithoutEvidenceOfLoad) {
@@ -220,10 +221,11 @@ class ReportedWaitTest : public RequestLimiterTest, public testing::WithParamInt
   void add_waiting_reply(Duration wait, bool follows_loss = false) {
     const Duration previous_wait = std::exchange(last_wait, wait);
     residence_time = 5us + (GetParam() ? previous_wait : wait);
-    add_reply(100us + wait, follows_loss);
+    add_reply(100us + network_delay + wait, follows_loss);
   }
 
   Duration last_wait{};
+  Duration network_delay{};
 };
 
 INSTANTIATE_TEST_SUITE_P(Interleaved, ReportedWaitTest, testing::Bool());
@@ -236,6 +238,17 @@ TEST_P(ReportedWaitTest, JitterAndRandomLossLeaveTheRegularPolls) {
       add_waiting_reply(draw_delay(mean_wait), random_engine() % 100 == 0);
     }
     EXPECT_GT(kReplyCount / to_seconds(now - start_time), 0.85) << mean_wait.count();
+  }
+}
+
+TEST_P(ReportedWaitTest, SpikesLeaveTheExtraPollsBehindANetworkQueue) {
+  server_load = ServerLoad::kUnknown;
+  demand = 10;
+  add_waiting_reply(1ms);
+  for (int index = 0; index < 10'000; ++index) {
+    network_delay = 100us * (index % 30);
+    add_waiting_reply(draw_delay(index % 10 == 0 ? 10ms : 300us), random_engine() % 100 == 0);
+    ASSERT_GE(get_rate(), demand) << index;
   }
 }
 
@@ -252,11 +265,11 @@ TEST_P(ReportedWaitTest, RepeatedStallsLeaveTheRegularPolls) {
   }
 }
 
-TEST_P(ReportedWaitTest, OneGrowthShedsRegularPollsOnlyWhileAFullBufferIsRemembered) {
+TEST_P(ReportedWaitTest, OneGrowthShedsPollsOnlyWhileAFullBufferIsRemembered) {
   for (int index = 0; index < 5; ++index) {
     add_waiting_reply(20ms, true);
   }
-  for (const auto& [reply_count, expected_rate] : {std::pair{100, 0.625}, std::pair{2000, 1.0}}) {
+  for (const auto& [reply_count, expected_rate] : {std::pair{100, 0.625}, std::pair{2000, 1.25}}) {
     for (int index = 0; index < reply_count; ++index) {
       add_waiting_reply(index % 2 * 400us);
     }

@@ -39,13 +39,12 @@ constexpr int kMinReportedQueueLength = 32;
 constexpr Duration kMinReportedWait = 250us;
 /// A host that starts while the buffer is full never sees the service time itself.
 constexpr Duration kMaxServiceTime = 1ms;
-/// The time constant with which the longest residence time is forgotten.
-constexpr int kResidenceMemoryReplyCount = 64;
 /// A full buffer gives this many waits in a row that differ by at most this fraction.
 constexpr int kStandingWaitCount = 4;
 constexpr int kSteadyWaitDivisor = 16;
-/// Clients that shed load keep a buffer from filling again, so they must remember that it did.
-constexpr Duration kSaturationMemory = 30min;
+/// How long a reported wait and a full buffer count. Clients that shed load keep the buffer from
+/// filling again, so they must remember that it did.
+constexpr Duration kServerMemory = 30min;
 /// A reported queue counts as full for this many replies after a loss. The clients of a full buffer
 /// then shed more than the excess, so that it drains.
 constexpr int kLossMemoryReplyCount = 4;
@@ -122,31 +121,33 @@ void RequestLimiter::update_rate(const ReplyTiming& reply, double demand, Durati
   if (gap < Duration::zero() && -gap > kMaxRequestInterval) [[unlikely]] {
     // The counter has jumped backward.
     halving_time_.reset();
-    last_halving_time_ = saturation_end_time_ = hold_end_time_ = pause_end_time_ =
-        CounterTime::min();
+    last_halving_time_ = saturation_end_time_ = jitter_end_time_ = hold_end_time_ =
+        pause_end_time_ = CounterTime::min();
   }
   const bool has_load_evidence =
       overloaded_reply_count_ > 0 || reply.server_load == ServerLoad::kBusy;
-  // A queue that the server reports is not the network's jitter, and its buffer may be short.
-  const double growth =
-      measure_delay_growth(delay_s, gap_s) /
-      (is_queue_reported ? kMinGrowthThresholdS
-                         : compute_growth_threshold_s(gap_s, has_load_evidence, reply.server_load));
-  const bool has_grown_before = std::exchange(has_grown_, growth > 1);
   const bool has_dropped = is_queue_reported && lossy_reply_count_ > 0;
   if (has_dropped && steady_wait_count_ == kStandingWaitCount) [[unlikely]] {
-    saturation_end_time_ = reply.receive_time + kSaturationMemory;
+    saturation_end_time_ = reply.receive_time + kServerMemory;
   }
-  // Jitter and stalls do not grow twice in a row. An interleaved reply reports the previous
-  // request's wait, so this goes by the server, not by the reply.
-  const bool may_be_jitter = max_residence_time_ - service_time_ > kMinReportedWait &&
-                             reply.receive_time >= saturation_end_time_;
+  if (reply.residence_time > service_time_ + kMinReportedWait) [[unlikely]] {
+    jitter_end_time_ = reply.receive_time + kServerMemory;
+  }
+  // An interleaved reply reports the previous request's wait, so this goes by the server, not by
+  // the reply.
+  const bool may_be_jitter =
+      reply.receive_time < jitter_end_time_ && reply.receive_time >= saturation_end_time_;
+  // Otherwise a queue that the server reports is its load, and its buffer may be short.
+  const double growth = measure_delay_growth(delay_s, gap_s) /
+                        (is_queue_reported && !may_be_jitter
+                             ? kMinGrowthThresholdS
+                             : compute_growth_threshold_s(
+                                   gap_s, has_load_evidence && !may_be_jitter, reply.server_load));
+  const bool has_grown_before = std::exchange(has_grown_, growth > 1);
   const bool is_overloaded =
       may_be_jitter ? has_grown_ && has_grown_before : has_grown_ || has_dropped;
   // A request from before the last halving shows the load that caused it.
-  if ((is_overloaded || (has_grown_ && limit_.rate > 1)) && reply.send_time >= last_halving_time_)
-      [[unlikely]] {
-    sheds_regular_polls_ |= is_overloaded;
+  if (is_overloaded && reply.send_time >= last_halving_time_) [[unlikely]] {
     halving_time_ = halving_time_.value_or(reply.send_time + get_reaction_delay(poll_interval));
     is_hold_due_ |= growth > kMinHoldGrowth && delay_s > kMinHoldDelayS;
   }
@@ -190,9 +191,8 @@ void RequestLimiter::halve_rate(const ReplyTiming& reply, Duration poll_interval
   pause_end_time_ = std::max(
       pause_end_time_,
       reply.send_time + round_to_duration(kMinGapShare * to_nanoseconds(poll_interval) / rate));
-  const double min_rate = !std::exchange(sheds_regular_polls_, false) || rate > kHeadroom
-                              ? 1
-                              : to_seconds(poll_interval) / to_seconds(kMaxRequestInterval);
+  const double min_rate =
+      rate > kHeadroom ? 1 : to_seconds(poll_interval) / to_seconds(kMaxRequestInterval);
   rate = std::max(rate / 2, std::min(min_rate, 1.0));
   // The extra polls of the current interval keep their times.
   last_halving_time_ = std::max(
@@ -231,8 +231,6 @@ bool RequestLimiter::detect_reported_queue(Duration residence_time) {
   steady_wait_count_ = abs(change) <= residence_time / kSteadyWaitDivisor
                            ? std::min(steady_wait_count_ + 1, kStandingWaitCount)
                            : 1;
-  max_residence_time_ = std::max(
-      residence_time, max_residence_time_ - max_residence_time_ / kResidenceMemoryReplyCount);
   return residence_time >
          std::clamp(kMinReportedQueueLength * service_time_, kMinReportedWait, kMaxServiceTime);
 }

@@ -34,9 +34,9 @@ struct ReplyTiming {
 /// ServerLoad::kIdle a growth is probably the network's, so the first halving needs a larger one,
 /// and each prompt reply raises a rate of under 1 by kIdleRateIncrease.
 ///
-/// A wait that the server reports costs no accuracy. Such a server therefore loses regular polls
-/// only if the round trip grows twice in a row, unless a loss behind a standing wait has recently
-/// shown its buffer full.
+/// A wait that the server reports costs no accuracy, and its jitter and stalls do not grow twice in
+/// a row. So a server that has recently reported one needs two growths in a row, at the threshold
+/// without evidence, unless a loss behind a standing wait has recently shown its buffer full.
 class RequestLimiter {
  public:
   static constexpr double kRateIncrease = 0.05;
@@ -90,19 +90,17 @@ class RequestLimiter {
   CounterTime last_halving_time_ = CounterTime::min();
   /// When the pending halving is due.
   std::optional<CounterTime> halving_time_;
-  /// Whether it may take the rate below 1.
-  bool sheds_regular_polls_ = false;
   /// Whether a hold follows it, during which the rate does not rise.
   bool is_hold_due_ = false;
   CounterTime hold_end_time_ = CounterTime::min();
   /// The lowest positive residence time.
   Duration service_time_ = std::chrono::seconds{1};
-  /// The longest recent one.
-  Duration max_residence_time_{};
   Duration last_residence_time_{};
   /// The number of nearly equal residence times up to the last one.
   int steady_wait_count_ = 0;
-  /// Until then, the server counts as one whose buffer has been full.
+  /// Until then, the server counts as one that reports waits, and as one whose buffer has been
+  /// full.
+  CounterTime jitter_end_time_ = CounterTime::min();
   CounterTime saturation_end_time_ = CounterTime::min();
 };
 
