@@ -66,6 +66,7 @@ def format_pairs(counts: Counter[Pair], required_pairs: Collection[Pair]) -> str
         pairs = [(other, fault) for other in faults[: index + 1]]
         cells = [counts[pair] or ("!" if pair in required_pairs else ".") for pair in pairs]
         lines.append(f"{index + 1:4} {fault:23}" + "".join(f"{cell:>4}" for cell in cells))
-    exercised_count = sum(pair in counts for pair in required_pairs)
-    lines.append(f"  {exercised_count} of {len(required_pairs)} required pairs overlapped")
+    if required_pairs:
+        exercised_count = sum(pair in counts for pair in required_pairs)
+        lines.append(f"  {exercised_count} of {len(required_pairs)} required pairs overlapped")
     return "\n".join(lines)
