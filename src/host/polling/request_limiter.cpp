@@ -127,16 +127,7 @@ void RequestLimiter::update_rate(const ReplyTiming& reply, double demand, Durati
   const bool has_load_evidence =
       overloaded_reply_count_ > 0 || reply.server_load == ServerLoad::kBusy;
   const bool has_dropped = is_queue_reported && lossy_reply_count_ > 0;
-  if (has_dropped && steady_wait_count_ == kStandingWaitCount) [[unlikely]] {
-    saturation_end_time_ = reply.receive_time + kServerMemory;
-  }
-  if (reply.residence_time > service_time_ + kMinReportedWait) [[unlikely]] {
-    jitter_end_time_ = reply.receive_time + kServerMemory;
-  }
-  // An interleaved reply reports the previous request's wait, so this goes by the server, not by
-  // the reply.
-  const bool may_be_jitter =
-      reply.receive_time < jitter_end_time_ && reply.receive_time >= saturation_end_time_;
+  const bool may_be_jitter = detect_jitter(reply, has_dropped);
   // Otherwise a queue that the server reports is its load, and its buffer may be short.
   const double growth = measure_delay_growth(delay_s, gap_s) /
                         (is_queue_reported && !may_be_jitter
@@ -176,6 +167,18 @@ void RequestLimiter::update_rate(const ReplyTiming& reply, double demand, Durati
     limit_.rate = select_min(
         limit_.rate, old_rate * (1 + increase * select_max(interval_share, kMinIncreaseShare)));
   }
+}
+
+bool RequestLimiter::detect_jitter(const ReplyTiming& reply, bool has_dropped) {
+  if (has_dropped && steady_wait_count_ == kStandingWaitCount) [[unlikely]] {
+    saturation_end_time_ = reply.receive_time + kServerMemory;
+  }
+  if (reply.residence_time > service_time_ + kMinReportedWait) [[unlikely]] {
+    jitter_end_time_ = reply.receive_time + kServerMemory;
+  }
+  // An interleaved reply reports the previous request's wait, so this goes by the server, not by
+  // the reply.
+  return reply.receive_time < jitter_end_time_ && reply.receive_time >= saturation_end_time_;
 }
 
 Duration RequestLimiter::get_reaction_delay(Duration poll_interval) const {

@@ -63,6 +63,9 @@ class RequestLimiter {
   /// Updates the recent round trips, and returns their growth in seconds.
   /// `gap_s` is the time since the previous answered request.
   [[nodiscard]] double measure_delay_growth(double delay_s, double gap_s);
+  /// Returns whether one growth may be the server's jitter. `has_dropped` says that `reply` reports
+  /// a queue soon after a loss.
+  [[nodiscard]] bool detect_jitter(const ReplyTiming& reply, bool has_dropped);
   [[nodiscard]] Duration get_reaction_delay(Duration poll_interval) const;
   void update_rate(const ReplyTiming& reply, double demand, Duration poll_interval);
   void update_resume_time();
