@@ -102,7 +102,10 @@ def identify_processes(process_ids: list[int]) -> set[tuple[int, str]]:
 
 def list_children(bench: subprocess.Popen[str], name: str) -> list[int]:
     expected_fields = {"PPid": str(bench.pid), "Name": name[:15]}.items()  # The kernel truncates.
-    process_ids = (int(path.name) for path in Path("/proc").glob("[0-9]*"))
+    process_ids: list[int] = []
+    for path in Path(f"/proc/{bench.pid}/task").glob("*/children"):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            process_ids += map(int, path.read_text().split())
     return [pid for pid in process_ids if expected_fields <= read_process_status(pid).items()]
 
 
