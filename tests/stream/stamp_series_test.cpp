@@ -111,7 +111,7 @@ TEST_F(StampSeriesTest, SeriesThatIsArchivedAtARebootHasOneSource) {
   merge_files();
   EXPECT_NE(summary.sources[0].boot_id, summary.sources[1].boot_id);
   EXPECT_THAT(format_summary_text(summary),
-              testing::AllOf(HasSubstr("from 1 sources"), testing::Not(HasSubstr("warning"))));
+              testing::AllOf(HasSubstr("from 1 source:"), testing::Not(HasSubstr("warning"))));
 }
 
 TEST_F(StampSeriesTest, CounterEventsUseTheFirstEstimateOfTheirBoot) {
