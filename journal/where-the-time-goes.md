@@ -1,5 +1,7 @@
 # Where the time goes
 
+The main job is a live run of 40,000 daemons. It ran four times on a cluster. The [last run](#the-fourth-table) was valid, on 640 cores. The target of 320 cores was missed.
+
 ## The question for a cluster
 
 On one machine, 1,000 daemons of `twelve-sites` keep 8 cores 88% busy. That cannot show what 40 shards do to each other: each holds a different site,
@@ -94,7 +96,7 @@ The different request rates were a wrong lead: `simulate` counts the warmup and 
 
 ## The third question for a cluster
 
-After the changes below, a shard of 500 hosts takes 2.9 of 8 cores on one machine, and one of 1,000 about 3.8. The second run's worst machines had 61 to 73% of their cores stolen for 20 s at a time,
+After these changes, a shard of 500 hosts takes 2.9 of 8 cores on one machine. The second run's worst machines had 61 to 73% of their cores stolen for 20 s at a time,
 which leaves 2.2 to 3.1 cores. On one machine with about that much left, 1,000 hosts were still invalid. So 320 cores are predicted to fail again, and 640 are the smallest size that should hold.
 
 Is the run of 40,000 valid on 80 machines of 8 cores, with shares within two points of `simulate`? Does the power loss of one of three stores lose an acknowledged batch?
@@ -120,3 +122,38 @@ One store lost its power for 90 s during the run, and all three lost it after th
 
 That run was invalid on one of 80 shards, whose machine had about 60% of its cores stolen for four minutes. Such machines show no steal while they only compute, but do in the first 40 s of a live run.
 Is the run on the release's final code valid on the 80 of 96 machines that have the least steal in a one-minute trial?
+
+## The fourth table
+
+Seed 7105, at 5deacd93. In the trial, 12 of the 96 machines had 30 to 65% of their cores stolen, and were given back. The shards had 423 or 529 hosts.
+
+**The run took 746 s against about 685 s, and was valid.**
+
+| Phase | Limit | Finished at: half, 90%, last (s) | Share of the cores up to the 90% | Why the last were last |
+| --- | --- | --- | --- | --- |
+| Warmup | 15 s: 9,900 core-seconds | 19, 26, 40 | Computing 53%, stolen 6%, waiting for other shards 41% | Slow or stolen cores |
+| Hand-over and scored run | 662 s; 49 cores for 820,000 NTP exchanges a second | 704, 705, 707 | Computing 15%, kernel and sending 20%, stolen 7%, disk 1%, idle 57%. That is 222 cores, 4.5 times the limit. | |
+| One reply | No added delay | | | 34,000 were over 1 s late, about 0.004%, and the worst 2.2 s. The worst read was 4.5 s late. Four machines had 60 to 66% of their cores stolen for 30 s, although the trial had not shown it. |
+| Reading the score | About 5 s | 739, 746, 746 | Computing 3%, kernel and sending 3%, stolen 1%, waiting for the stores 93% | One store was down. The third of the shards that would have read it read both others. |
+
+| Share of the requests (%) | Live, 40,000 hosts | `simulate`, 10,000 hosts |
+| --- | --- | --- |
+| Within 50 us | 98.93 | 98.94 |
+| Bound within 100 us | 54.0 | 53.8 |
+| Bound within 50 us | 16.7 | 17.7 |
+| The same, refined | 26.9 | 27.7 |
+
+Every promise held, and none of 191 billion stamps went backward. The three sites with bounds near 50 us make the whole difference: `west1` has a median of 48.8 us against 48.7, and `east2` 59.5 against 57.4.
+The hand-over explains 0.3 of that one point. The rest is probably the replies' delay, because a reaction to a reply that is over 100 ms late does not find its host awake. That was not measured.
+
+One store lost its power 270 s into the run. It was meant to return, but the same power loss had emptied a file of the start script. The other two had all 9,760 acknowledged batches, also after their own power loss.
+
+## What stands in the way
+
+- **Wake-ups.** A daemon wakes about twice for each exchange, and each wake-up takes 80 to 100 us, with a flat profile of cold caches. Sending a reply and waking its daemon costs the emulator another 17 us.
+  Fewer wake-ups need replies that wait for the daemon's next timer, which would change the poll rates that the run is meant to measure.
+- **Each shard's fixed cost.** Its two stamping hosts take 0.5 cores, and it runs all relays and an emulator for every server. Twice as many shards therefore used up the 15% that each had saved.
+- **Stolen cores.** In each run some machines lost 60% of their cores, and a shard cannot move a running daemon. One late shard makes the run invalid, so the mean load must stay under about half.
+- **Every shard reads the whole score.** The bytes grow with the square of the shard count. A stored sum for each shard would remove that, but is a new format.
+- **The server queues differ, and the cause is not known.** The largest swell of a queue was 1.1 live and 41 simulated. A simulated sample has waits of milliseconds while two PTP servers serve TAI, and the live run has none.
+  Both draw most of a queue's load from background hosts. In a live run, a pair's second request also bypasses the queue, because it arrives out of order.
