@@ -120,7 +120,7 @@ def test_rules_without_a_live_plant_catch_an_edited_record(record: Path) -> None
     overload = {
         **{"time_ns": 0, "kind": "overload", "subject": HOST, "duration_s": 40},
         **{"service_time_s": 2, "overloaded_request_counts": [10]},
-        **{"poll_interval_s": 1, "other_request_counts": [10], "other_late_reply_counts": [0]},
+        **{"poll_interval_s": 1, "other_request_counts": [10]},
     }
     (record / "overload.events").write_text(json.dumps(overload) + "\n")
     output = run_check("check", record).stdout

@@ -50,7 +50,6 @@ def measure_overload(
         poll_interval_s=_POLL_INTERVAL_MS / 1000,
         overloaded_request_counts=counts[:2],
         other_request_counts=counts[2:],
-        other_late_reply_counts=conditions.late_reply_counts[2:HONEST_COUNT],
     )
     conditions.overloaded_server_count = 0
 

@@ -42,7 +42,6 @@ class Conditions(ctypes.Structure):
         ("service_time_ms", ctypes.c_int),
         ("stamps_on_arrival", ctypes.c_bool),  # Otherwise when the request leaves the queue.
         ("request_counts", ctypes.c_int * (2 * SERVER_COUNT)),  # For each honest server.
-        ("late_reply_counts", ctypes.c_int * (2 * SERVER_COUNT)),
     )
 
 

@@ -24,8 +24,6 @@ _QUEUE_CORRELATION_S = 2
 _SAWTOOTH_PERIOD_S = 1.7
 _LINK_COUNT = 4
 _MIN_PORT_COUNT = 3
-# A host takes such a wait for an overload; see docs/reference/polling.md.
-_LATE_REPLY_DELAY_US = 1000
 
 
 class Responder:
@@ -86,9 +84,6 @@ class Responder:
         if last_reply and packet.origin == last_reply.receive and packet.receive != packet.transmit:
             reply = reply._replace(origin=packet.receive, transmit=last_reply.transmit)
         listener.sendto(reply.encode(), client)
-        delay_us = (read_true_ns() - receive_ns) / 1000 - forward_us - reverse_us
-        if server.honest_index is not None and delay_us > _LATE_REPLY_DELAY_US:
-            self._conditions.late_reply_counts[server.honest_index] += 1
         if reply.origin != packet.transmit:
             self._count_interleaved_port(server, client[1])
         if server.error_us:
