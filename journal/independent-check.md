@@ -157,7 +157,7 @@ A model that had not written the product listed the promises of the README and t
 | A slice had a permanent gap although no event was lost, so the default reader exited | An idle writer was killed, and its file was listed and removed. The index took the empty range that marks the death for lost bytes. | Fixed |
 | `list-merged` printed a name that no longer existed | The writer renamed the file while the command waited for a merger. | Fixed |
 | A merger aborted, and a publisher exited, if standard error was on a full disk | `fmt::print` throws. | Fixed: services share `log_message`. `test_stream_log.py` tests it. |
-| After four pauses of 1 to 5 s, hosts polled a healthy server once in 15 to 47 s, and a bound of 45 us grew to 190 us | A stall looks like a queue that the fleet's shedding has drained. | Open. No answer is wrong. |
+| After four pauses of 1 to 5 s, hosts polled a healthy server once in 15 to 47 s, and a bound of 45 us grew to 190 us | A stall looks like a queue that the fleet's shedding has drained. | No answer was wrong. [Load shedding](load-shedding.md) now ignores the stalls of a server that reports its waits, and not those of other servers. |
 
 ### Rules that were wrong
 
@@ -167,4 +167,23 @@ A model that had not written the product listed the promises of the README and t
 | `relay_reply` | Its unconnected socket took a datagram with zero timestamps for a reply, twice. The sender was not identified. | It connects, and checks the origin timestamp. |
 | `audit_served`, as first written | The audit dates an answer by its estimate, up to 0.4 ms from the served time. A new reader of a deleted page has no answer while the others do. A bound of 50,001 ns preceded the audit's crossing by 37 us, because the time and the ends are rounded separately. | It uses the answer's whole interval, needs all clients to be unanswered, and allows 1 ns. |
 | The stream's recovery within 120 s | At a load average of 500, three runs missed it. The rules ran for minutes in the interpreter of the links' proxies, and judged a state from before the timeout. | The proxies have their own process, each revision is checked once, and the judged state follows the timeout. |
-| `shedding_isolation`, as first written | At a load average of 200, the scripted servers really were late. | It applies to servers with at most two late replies, and prints their number. On a busy machine that can be 0. |
+| `shedding_isolation`, as first written | At a load average of 200, the scripted servers really were late. | It first skipped such servers, which were all of them. Since the daemon ignores their jitter, it applies to every server again. |
+
+### The final run
+
+`scripts/check-all.sh 60047` ran on the product of commit 0c4974d9, in 4 min 38 s on a shared machine. All ten parts passed.
+
+| Part | Pairs | Checked |
+| --- | --- | --- |
+| Promises, `route_floors = false` | 89 of 89 | 618 million answers |
+| Promises, `true` | 89 of 89 | 109 million answers; 79,482 sampled ones were flagged |
+| Promises, `"quiet_direction"` | 89 of 89 | 89 million answers; 52,564 sampled ones were flagged |
+| All three together | | 280,451 commit waits, 3,021 wide and 126,669 refined intervals, 88,736 claims of relays, 25,496 answers that only the refined audit passed, 6 overloads, 523 restarts after a save, 708 batches |
+| Stream, each value | 99 of 99 | 10.3 million events and 4,426 revisions in all |
+| Stores | 22 of 22 | 17,107 batches |
+| Planted violations | | 20 of 20 in the running system, and 25 of 25 in the stream's record |
+
+Ten minutes earlier, the same command on 77184d87 found no violation in 1.28 billion answers, but one stream part ended with an error. A restarted publisher
+had no new index after 60 s, at a load average of over 300. A daemon's save and a writer's rotation stalled on the same disk for over 10 s and for 28 s. No timeout was changed.
+
+The stream's two runs with a lost host disk and `route_floors` had no flagged event. The known issues of the README each have a passing test that shows them.
