@@ -1,5 +1,101 @@
 # Timing of each release
 
+## 0.6.0
+
+All runs were on idle virtual machines with 32 Zen 3 cores, one machine for each commit below. Figures are in run order. Where a benchmark
+repeats a job three times itself, `docs/performance.md` has its median and range, and they are not repeated here.
+
+| Commit | Benchmarks | Later changes to that code |
+| --- | --- | --- |
+| ae3d4841 | `stamps`, commit wait, bindings, `server`, `writer`, `packets`, `nts`, `audit`, `captures`, `sort`, the skewed merge, the store, `fleet` with 4,000 hosts and more, `release audit convert` | The writer's file lock, the split of the history's block code, the store's reads, the merge's queue and polling. They were not timed again. |
+| 8e9547e6 | `daemon`, `commands`, `release simulate`, the other merges | One rule of load shedding (5deacd93). The scale scenarios ran again after it. |
+| fd1fa2dc | `stream` | |
+
+### Slower than before
+
+The figures of 0.4.0 are from other machines of the same kind.
+
+| Figure | Before | 0.6.0 | Cause |
+| --- | --- | --- | --- |
+| `restamp` of 10^7 rows, s (MiB) | 0.4.0: 1.7 to 2.6 (323 to 386) | 2.9 to 3.9 (462 to 588) | It refines the bounds. The profile is flat: no function has over 7%. |
+| Fleet audit; with violations, s | 0.4.0: 7.1; 21 | 9.5; 34 | Refinement, and 40 histories in place of one. They were not separated. |
+| Audit of 60 days, s | 0.4.0: 0.96 | 1.8 | [Refinement and more](audit-speed.md). With violations it fell from 23 to 7.2. |
+| Capture merge, discarded, s (MiB) | 0.4.0: 0.86 (246) | 1.36 (357) | Not profiled. To a file it fell from 1.74 to 1.59. |
+| Merge of 10^8 events, MiB | 0.4.0: 343 | 488 | Not profiled |
+| Added by `convert_system_time`, median, us | 0.4.0: 2.2 | 3.5 | Not diagnosed. With a declared slew it fell from 0.32 to 0.28. |
+| `convert_system_times`, million a second | 0.4.0: 84 | 67 | Not profiled |
+| `append_stamp` in Python, us | 0.4.0: 1.2 | 1.9 | Not profiled |
+| `curlew_now`, ns | 0.5.0, side by side: 27.6 | 29.5 | Not profiled. 0.4.0 had 28.3. |
+
+The next figures are single runs of the three releases at once, on a machine with a load of about 100. Each simulated its own scenario files.
+
+| CPU seconds (MiB) | 0.4.0 | 0.5.0 | 0.6.0 in development |
+| --- | --- | --- | --- |
+| `replay` of one trace of 24 hours | 1.5 (139) | 3.2 (155) | 2.3 (253) |
+| `trace` of `storm-realistic` | 1.4 | 2.0 | 1.8 |
+| `simulate`, 100 hosts of `route-flaps` | 9.1 | 27.6 | 16.0 |
+| `swarm`, 6 scenarios, which differ between releases | 17.8 | 42.9 | 36.2 |
+| `ablate`, 2 hosts | 4.0 | 7.7 | 7.1 |
+| `report`; `results show` | 0.03; 0.02 | 0.03; 0.03 | 0.04; 0.03 |
+| `curlewctl --version`, mean of 30 (shared libraries) | 0.019 (25) | 0.018 (25) | 0.026 (45) |
+
+### The merge of small blocks
+
+The largest gap on a new input was in `merge`. With 700 sources of about 700 events a second, a block has 14 events. An event then took 240 to 300 ns
+of CPU time, against 38 ns with full blocks. Each block became a chunk of the source's queue, with an allocation under the pool's one lock.
+A small block is now appended to the last chunk. These runs alternated on a loaded machine, and gave identical output.
+
+| 5x10^7 events to npy | Before | After |
+| --- | --- | --- |
+| Elapsed, s | 7.1, 6.5, 7.2 | 3.9, 3.6, 3.2 |
+| CPU time, s | 10.4, 12.4, 12.3 | 7.7, 7.7, 7.6 |
+| Memory, MiB | 162, 144, 170 | 209, 209, 200 |
+| Samples in the kernel | 31%, of which 19 in `futex` | 18% |
+| Finding and skipping runs | 8% | Under 3% |
+| Appending small blocks | | 6% |
+
+On an idle machine the job now takes 1.2 s and 160 ns an event. The rest is the fixed cost of each block: Zstandard has 13% of the samples,
+zlib's CRC of the block header 8%, and the unpacking of columns about 10%. Fewer blocks would need the writer to hold events for over 20 ms, which a crash would lose.
+
+Full blocks may have become slower. The merge of 2x10^8 events took 7.4, 6.2 and 6.3 CPU seconds at ae3d4841, and 7.9, 7.4 and 7.5 at 8e9547e6. 10^9 events took 4.8 and 5.5 s. These were different
+machines, on which 0.5.0 took 34.0, 36.7 and 32.7, and 32.7, 32.1 and 31.7. An alternating run of the change alone failed to build, and was not repeated.
+
+### Runs
+
+| Figure | 0.6.0 | 0.5.0 |
+| --- | --- | --- |
+| `clock_gettime`, ns | 27.14, 27.10, 27.29 | 27.09, 27.03, 27.30 |
+| `Clock::now`, ns | 27.10, 27.16, 27.41 | 27.26, 26.96, 27.33 |
+| `curlew_now`, ns | 29.15, 29.55, 29.49 | 27.55, 27.32, 27.73 |
+| `Clock::read`, ns | 35.45, 35.30, 35.90 | 34.08, 34.82, 35.95 |
+| AVX2 conversion, ns | 0.96, 0.92, 0.95 | 0.94, 0.91, 0.93 |
+| `append_event`, ns | 24.23, 23.90, 23.96 | |
+| Commit wait's p99 overshoot at 50 us; 400 us; 3 ms, us | 16.8, 8.9, 10.7; 0.48, 0.25, 3.7; 12.0, 1.8, 0.90 | |
+| Server, thousand basic replies a second (`chronyd`) | 409 (120), 507 (119), 454 (111) | |
+| Interleaved | 279 (56), 339 (69), 286 (69) | |
+| A relay, basic | 362, 478, 363 | |
+| `chronyd`'s drops of 20,000 polls in step | 15,843, 16,316, 16,473 | |
+| `append_stamp`, p99.99, ns | 561, 471, 501 | |
+| The same call in Python, us | 2.86, 1.89, 1.63 | |
+| `convert_system_time()` and a clock read (with a declared slew), ns | 1,029 (953), 825 (970), 860 (857) | |
+| `convert_system_times()`, likewise, million a second | 47 (60), 75 (66), 67 (60) | |
+| Longest commit with a store killed; paused, ms | 4.0, 3.0, 4.2, 5.3, 2.6, 3.5; 2.6, 2.7, 2.6, 4.2, 4.2, 2.9 | |
+| 10^8 events to CSV at ae3d4841, s (MiB); at 8e9547e6 | 1.13 to 2.47 (505); 1.16, 1.12, 1.03 (488) | |
+| The same from CSV | 2.72 to 4.02; 2.52, 2.46, 2.31 | |
+| 2x10^7 events from CSV, skewed; consecutive, s (`sort -m`) | 2.21 (7.28); 1.06 (7.84) | |
+| `fleet`, quiet (in a storm), 4,000 hosts; 40,000, s | 0.23 (0.66); 2.4 (5.8) | |
+| Stream's backlog, core-seconds (elapsed) | 70.2 (17.9), 66.6 (17.2) | |
+| Stream's latency, median (p99), s | 1.58 (1.92), 1.51 (2.09), 1.44 (1.86) | |
+| The same with a killed merger | 3.45 (4.28) | |
+| `congestion-100000-5us`, longest wait with its own seed and seeds 2 to 8, ms | 11.4, 10.8, 20.7, 11.0, 13.3, 15.0, 11.3, 13.3 | |
+
+One NTS run had five daemons of each kind. NTS added 0.36 us to a median bound of 9.70 us, 14 us to `curlewd`'s 120 us of CPU time for an exchange, and 9 us to `chronyd`'s 228 us.
+
+The host's other tenants delayed the large `simulate`, `swarm`, `tune` and `ablate` by 534 core-seconds in 262 s.
+
+With its files on the machine's one disk, `benchmarks/stream/run.sh` did not finish its three jobs within a timeout of 330 s, in three attempts at 8e9547e6. Their output was lost, so the cause is not established.
+With its files in memory it takes 155 s.
+
 ## 0.4.0 against 0.2.0
 
 3ce8539 and 1bb9d82 ran alternately, three times each, on each of two idle virtual machines with 32 Zen 3
