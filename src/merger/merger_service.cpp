@@ -197,12 +197,15 @@ class ThreadedMerger final : public MergerService {
   /// needs the operator, so it is logged even after another problem. Requires `mutex_`.
   void report_condition(const std::string& subject, const std::string& problem,
                         bool is_permanent = false) {
-    const auto known = failing_subjects_.find(subject);
-    if (problem.empty() ? failing_subjects_.erase(subject) != 0
-        : known != failing_subjects_.end()
-            ? is_permanent && !std::exchange(known->second, true)
-            : failing_subjects_.size() < kMaxLoggedConditionCount &&
-                  failing_subjects_.emplace(subject, is_permanent).second) {
+    bool has_changed = false;
+    if (problem.empty()) {
+      has_changed = failing_subjects_.erase(subject) != 0;
+    } else if (failing_subjects_.contains(subject)) {
+      has_changed = is_permanent && !std::exchange(failing_subjects_[subject], true);
+    } else if (failing_subjects_.size() < kMaxLoggedConditionCount) {
+      has_changed = failing_subjects_.emplace(subject, is_permanent).second;
+    }
+    if (has_changed) {
       options_.log_message(fmt::format("{}: {}", subject, problem.empty() ? "recovered" : problem));
     }
   }

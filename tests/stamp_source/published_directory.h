@@ -15,6 +15,14 @@ namespace curlew {
 inline constexpr std::int64_t kSecondNs = 1'000'000'000;
 inline constexpr std::int64_t kStartNs = 1'800'000'000 * kSecondNs;
 
+constexpr std::int64_t get_time_ns(double seconds) {
+  return kStartNs + static_cast<std::int64_t>(seconds * kSecondNs);
+}
+
+constexpr StreamInterval get_second(int second) {
+  return {get_time_ns(second), get_time_ns(second + 1)};
+}
+
 [[nodiscard]] inline SourceSet::Deadline get_distant_deadline() {
   return std::chrono::steady_clock::now() + std::chrono::minutes{2};
 }
