@@ -169,6 +169,22 @@ A model that had not written the product listed the promises of the README and t
 | The stream's recovery within 120 s | At a load average of 500, three runs missed it. The rules ran for minutes in the interpreter of the links' proxies, and judged a state from before the timeout. | The proxies have their own process, each revision is checked once, and the judged state follows the timeout. |
 | `shedding_isolation`, as first written | At a load average of 200, the scripted servers really were late. | It first skipped such servers, which were all of them. Since the daemon ignores their jitter, it applies to every server again. |
 
+### Review of those changes
+
+A model that wrote neither the rules nor the product reviewed them. It recorded 200 s of the hosts with liars, with 8 pauses of honest servers, and edited that record.
+
+| Change | Verdict | Evidence |
+| --- | --- | --- |
+| `honest_width` | **Weaker, and the old rule was right.** It had found the shedding after stalls, a fault of the product. A replay has the host's own polls, so it hides liars that reduce the polls of honest servers. | A host that is 4 times as wide, as served and in both replays, passes. Since the fix, the old rule holds: at most 0.91 in 520 periods, against 1.5. `replayed_width` is a useful addition, and catches a factor of 1.2. |
+| `relay_reply` | Right. The datagrams had a root dispersion of hours, and a relay serves about 1 ms at most. | A mock that is 5 ms ahead or sends zeros fails. The origin check dropped none of 8,686 real replies. |
+| `audit_served` | Right. It is blind only within one interval of the end of a failed period. | A tolerance that is 1% off, failures that start 50 ms late and omitted outages all fail. |
+| The stream's recovery | Right. The 120 s remain, but the judged state can be one iteration later. | 25 of 25 plants were caught with a new seed. |
+| `shedding_isolation` | The first failures were the same fault of the product. The rule is now stricter than its first form, which took a median. | One server with 79 of 160 polls fails. |
+| `RandomRepliesKeepTheInvariant` | Right. Its assertions and its first 200 paths are unchanged, and the count only shows that halvings occur. | In a Python model of the limiter, the halvings on those paths fell from 4,456 to 964, as intended. The new paths add 1,181. |
+
+A reading of the limiter's change found no overflow, because timestamps are below 2^62 ns. A liar's residence times change only the rate of its own path.
+In the model, a full buffer whose waits vary by 10, 20 or 50% is recognized after a median of 10, 48 or 425 replies, at a loss of 50%.
+
 ### The final run
 
 `scripts/check-all.sh 60047` ran on the product of commit 0c4974d9, in 4 min 38 s on a shared machine. All ten parts passed.
