@@ -182,6 +182,8 @@ A model that wrote neither the rules nor the product reviewed them. It recorded 
 | `shedding_isolation` | The first failures were the same fault of the product. The rule is now stricter than its first form, which took a median. | One server with 79 of 160 polls fails. |
 | `RandomRepliesKeepTheInvariant` | Right. Its assertions and its first 200 paths are unchanged, and the count only shows that halvings occur. | In a Python model of the limiter, the halvings on those paths fell from 4,456 to 964, as intended. The new paths add 1,181. |
 
+`honest_width` therefore compares with the control alone again.
+
 A reading of the limiter's change found no overflow, because timestamps are below 2^62 ns. A liar's residence times change only the rate of its own path.
 In the model, a full buffer whose waits vary by 10, 20 or 50% is recognized after a median of 10, 48 or 425 replies, at a loss of 50%.
 

@@ -54,11 +54,7 @@ def check_liars(record: Record, truth: GroundTruth) -> Verdict:
                 for row in event["widths_ns"]
             ]
             for period in common_periods:
-                _compare_error(truth, name, periods[period], control[period], verdict)
-                # After a server's pause, each host lowers its poll rate by another factor.
-                widths_ns = [answer.width_ns for answer in control[period]]
-                widths_ns += [row[2] for row in rows if row[0] // _PERIOD_NS == period]
-                _compare_width(name, periods[period], max(widths_ns), verdict)
+                _compare_period(truth, name, periods[period], control[period], verdict)
             _compare_replays(name, rows, verdict)
             replayed_count += len(rows)
     verdict.require_count(answer_count, f"answers under {len(told_lies)} kinds of lie")
@@ -88,7 +84,7 @@ def _compare_replays(host: str, rows: list[list[int]], verdict: Verdict) -> None
             verdict.add_violation("replayed_width", host, detail)
 
 
-def _compare_error(
+def _compare_period(
     truth: GroundTruth, host: str, answers: list[Answer], control: list[Answer], verdict: Verdict
 ) -> None:
     honest_bound_ns = max(answer.bound_ns for answer in control)
@@ -96,11 +92,7 @@ def _compare_error(
     if (error_ns := truth.get_error_ns(host, worst)) > honest_bound_ns:
         detail = f"error of {error_ns} ns, honest bound of {honest_bound_ns} ns: {worst}"
         verdict.add_violation("honest_bound", host, detail)
-
-
-def _compare_width(
-    host: str, answers: list[Answer], honest_width_ns: int, verdict: Verdict
-) -> None:
+    honest_width_ns = max(answer.width_ns for answer in control)
     narrowest = min(answers, key=lambda answer: answer.width_ns)
     if narrowest.width_ns > _MAX_WIDTH_RATIO * honest_width_ns:
         detail = f"width of {narrowest.width_ns} ns, honest {honest_width_ns} ns: {narrowest}"
