@@ -57,8 +57,8 @@ A small block is now appended to the last chunk. These runs alternated on a load
 On an idle machine the job now takes 1.2 s and 160 ns an event. The rest is the fixed cost of each block: Zstandard has 13% of the samples,
 zlib's CRC of the block header 8%, and the unpacking of columns about 10%. Fewer blocks would need the writer to hold events for over 20 ms, which a crash would lose.
 
-Full blocks may have become slower. The merge of 2x10^8 events took 7.4, 6.2 and 6.3 CPU seconds at ae3d4841, and 7.9, 7.4 and 7.5 at 8e9547e6. 10^9 events took 4.8 and 5.5 s. These were different
-machines, on which 0.5.0 took 34.0, 36.7 and 32.7, and 32.7, 32.1 and 31.7. An alternating run of the change alone failed to build, and was not repeated.
+Full blocks first seemed slower. The merge of 2x10^8 events took 7.4, 6.2 and 6.3 CPU seconds at ae3d4841, and 7.9, 7.4 and 7.5 at 8e9547e6. 10^9 events took 4.8 and 5.5 s. These were different
+machines, on which 0.5.0 took 34.0, 36.7 and 32.7, and 32.7, 32.1 and 31.7. Nine alternating runs of ae3d4841 and caa888e7 on one machine then showed no difference: medians of 8.4 (7.0 to 9.3) and 7.9 (6.8 to 10.2) CPU seconds.
 
 ### Runs
 
@@ -94,7 +94,8 @@ One NTS run had five daemons of each kind. NTS added 0.36 us to a median bound o
 The host's other tenants delayed the large `simulate`, `swarm`, `tune` and `ablate` by 534 core-seconds in 262 s.
 
 With its files on the machine's one disk, `benchmarks/stream/run.sh` did not finish its three jobs within a timeout of 330 s, in three attempts at 8e9547e6. Their output was lost, so the cause is not established.
-With its files in memory it takes 155 s.
+With its files in memory it takes 155 s. The backlog job alone finishes on disk in 54 to 63 s, so the time probably went to the two live jobs, whose 4,000 writers sync to that disk.
+In three alternating runs on disk, the backlog gave 19.8, 23.9 and 22.5 million events a core-second at ae3d4841, and 23.3, 23.4 and 25.1 at caa888e7.
 
 ## 0.4.0 against 0.2.0
 

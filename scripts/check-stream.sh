@@ -9,4 +9,6 @@ if [[ ! -v CURLEW_BUILD_DIRECTORY ]]; then
   scripts/install-packages.sh test unpacked
   scripts/build.sh
 fi
+LD_LIBRARY_PATH=$(realpath "${CURLEW_BUILD_DIRECTORY:-build}")/lib
+export LD_LIBRARY_PATH
 PYTHONPATH=$PWD/scripts:$PWD/tests/system:$PWD/python exec /usr/bin/python3 -B -m check_stream "$@"
