@@ -205,3 +205,5 @@ Ten minutes earlier, the same command on 77184d87 found no violation in 1.28 bil
 had no new index after 60 s, at a load average of over 300. A daemon's save and a writer's rotation stalled on the same disk for over 10 s and for 28 s. No timeout was changed.
 
 The stream's two runs with a lost host disk and `route_floors` had no flagged event. The known issues of the README each have a passing test that shows them.
+
+After the review restored `honest_width`, `scripts/check-all.sh 60048` ran on commit 15a97fbe, which has the release's product. All ten parts passed again, with every required pair, on 830 million answers.
