@@ -190,3 +190,10 @@ A server that stamps on dequeue cannot report a stall, so its stalls still halve
 - A halving is evidence of load for 256 replies. A limit that the host does not use decays to 1.25 times what it uses.
 - If the service time is over 5 us, the host reacts up to 4 s later, so that the whole fleet sees the queue. After a long queue it then keeps the lower limit for up to 256 s.
 - If the server is known to be idle, each reply within 5 ms raises a rate of under one request a second by half.
+
+## How the release's measurements found the collapse
+
+The comparison with chrony and the kernel-network benchmark had not run since load shedding was built, and no simulated server had a jittery residence time. On a saturated machine,
+84f23dea sent 0.03 requests a second in `compare`, and had 18 to 87% within 50 us behind the kernel network's TCP queues. With 5deacd93, that network gave 97.8 to 100%, and 0.5.0 100%.
+In `compare` with replies up to 3.6 s late, 5deacd93 still sent only 0.45 requests a second, and `"quiet_direction"` had 92.4% of `storm-realistic-short` within 50 us, against 99.97% on an idle machine.
+Run both benchmarks after each change to polling.
