@@ -269,6 +269,10 @@ void BoundEstimator::retract_exchanges(std::size_t server_index, CounterTime cou
 
 void BoundEstimator::replace_log(ExchangeLog log) {
   const bool had_bound = get_snapshot().has_value();
+  // A later, lower liar count must not undo what this one has corrected.
+  for (VoteRound& round : log.rounds) {
+    round.liar_count = std::max(round.liar_count, votes_.get_liar_count());
+  }
   window_ = BoundWindow::replay_log(std::move(log), settings_);
   needs_full_quorum_ |= !window_;
   if (had_bound && !get_snapshot()) {

@@ -44,7 +44,7 @@ struct VoteRound {
   std::size_t end_index = 0;
 
   CounterTime counter;
-  /// The number that was tolerated at `counter`. A later, lower one does not apply to this round.
+  /// The highest number that has been tolerated since `counter`.
   std::size_t liar_count = 0;
   /// Whether a first bound needs the agreement of all votes but `liar_count`.
   bool needs_full_quorum = false;
