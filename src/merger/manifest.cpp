@@ -4,29 +4,96 @@
 
 #include <algorithm>
 #include <array>
+#include <limits>
 
 namespace curlew {
 namespace {
 
+/// Returns the bytes that `file` lacks, of which the last range has no end.
+FileByteRange get_absent_range(const MergedFile& file, std::size_t index) {
+  return index < file.skipped_ranges.size()
+             ? file.skipped_ranges[index]
+             : FileByteRange{file.end_offset, std::numeric_limits<std::uint64_t>::max()};
+}
+
+bool is_preferred(const MergedFile& file, const MergedFile& other) {
+  const std::strong_ordering order = file.compare_merged_bytes(other);
+  return std::is_neq(order) ? std::is_gt(order)
+                            : file.checked_end_offset > other.checked_end_offset;
+}
+
 void join_source(MergedSource& source, const MergedSource& other) {
   const bool is_later_listing = other.version.index_id == source.version.index_id &&
                                 other.version.late_change_count > source.version.late_change_count;
-  if (other.state > source.state || (other.state == source.state && is_later_listing)) {
-    source.state = other.state;
+  if (other.coverage > source.coverage || (other.coverage == source.coverage && is_later_listing)) {
+    source.coverage = other.coverage;
     source.version = other.version;
   }
+  source.membership = std::max(source.membership, other.membership);
   for (const MergedFile& other_file : other.files) {
-    if (MergedFile& file = source.get_file(other_file.id);
-        other_file.get_progress() > file.get_progress()) {
+    const bool is_new = source.find_file(other_file.id) == nullptr;
+    MergedFile& file = source.get_file(other_file.id);
+    const auto required_end = std::max(file.required_end_offset, other_file.required_end_offset);
+    if (is_new || is_preferred(other_file, file)) {
       file = other_file;
     }
+    file.required_end_offset = required_end;
   }
   for (const std::string& file_name : other.unfinished_file_names) {
     source.add_unfinished_file(file_name);
   }
 }
 
+bool includes_source(const MergedSource& source, const MergedSource& other) {
+  return source.coverage >= other.coverage && source.membership >= other.membership &&
+         std::ranges::includes(source.unfinished_file_names, other.unfinished_file_names) &&
+         std::ranges::all_of(other.files, [&source](const MergedFile& other_file) {
+           const MergedFile* file = source.find_file(other_file.id);
+           return file != nullptr && !is_preferred(other_file, *file) &&
+                  file->required_end_offset >= other_file.required_end_offset;
+         });
+}
+
 }  // namespace
+
+std::strong_ordering MergedFile::compare_merged_bytes(const MergedFile& other) const {
+  for (std::size_t index = 0; index <= skipped_ranges.size(); ++index) {
+    const FileByteRange own = get_absent_range(*this, index);
+    if (const FileByteRange others = get_absent_range(other, index); own != others) {
+      return std::pair(own.begin_offset, others.end_offset) <=>
+             std::pair(others.begin_offset, own.end_offset);
+    }
+  }
+  // An index before version 3 omits a damaged block without naming its offsets.
+  return byte_count <=> other.byte_count;
+}
+
+bool MergedFile::includes_bytes(const MergedFile& other) const {
+  std::size_t other_index = 0;
+  for (std::size_t index = 0; index <= skipped_ranges.size(); ++index) {
+    const FileByteRange absent = get_absent_range(*this, index);
+    while (get_absent_range(other, other_index).end_offset < absent.end_offset) {
+      ++other_index;
+    }
+    if (get_absent_range(other, other_index).begin_offset > absent.begin_offset) {
+      return false;
+    }
+  }
+  return std::is_gteq(compare_merged_bytes(other));
+}
+
+bool MergedFile::has_gap() const {
+  return !skipped_ranges.empty() || std::max(end_offset, checked_end_offset) < required_end_offset;
+}
+
+SourceState MergedSource::get_state() const {
+  const bool is_satisfied =
+      membership.role == SourceRole::kExcluded ||
+      (membership.role == SourceRole::kAdjacent && coverage == SourceState::kGap);
+  const SourceState state = is_satisfied ? SourceState::kComplete : coverage;
+  return std::ranges::any_of(files, &MergedFile::has_gap) ? std::min(state, SourceState::kGap)
+                                                          : state;
+}
 
 const MergedFile* MergedSource::find_file(const StampFileId& id) const {
   const auto file = std::ranges::lower_bound(files, id, {}, &MergedFile::id);
@@ -53,7 +120,7 @@ const MergedSource* SliceManifest::find_source(std::string_view name) const {
 SourceState SliceManifest::get_state() const {
   SourceState state = SourceState::kComplete;
   for (const MergedSource& source : sources) {
-    state = std::min(state, source.state);
+    state = std::min(state, source.get_state());
   }
   return state;
 }
@@ -63,19 +130,16 @@ bool SliceManifest::includes_events(const SliceManifest& other) const {
     const MergedSource* source = find_source(other_source.name);
     return std::ranges::all_of(other_source.files, [source](const MergedFile& other_file) {
       const MergedFile* file = source != nullptr ? source->find_file(other_file.id) : nullptr;
-      return file != nullptr && file->get_progress() >= other_file.get_progress();
+      return file != nullptr ? file->includes_bytes(other_file) : other_file.end_offset == 0;
     });
   });
 }
 
 bool SliceManifest::includes_revision(const SliceManifest& other) const {
-  return includes_events(other) &&
-         std::ranges::all_of(other.sources, [this](const MergedSource& other_source) {
-           const MergedSource* source = find_source(other_source.name);
-           return source != nullptr && source->state >= other_source.state &&
-                  std::ranges::includes(source->unfinished_file_names,
-                                        other_source.unfinished_file_names);
-         });
+  return std::ranges::all_of(other.sources, [this](const MergedSource& other_source) {
+    const MergedSource* source = find_source(other_source.name);
+    return source != nullptr && includes_source(*source, other_source);
+  });
 }
 
 void join_sources(SliceManifest& manifest, std::span<const MergedSource> sources) {
@@ -100,7 +164,7 @@ std::string list_source_names(const SliceManifest& manifest, SourceState state) 
   constexpr std::size_t kMaxNameCount = 5;
   std::vector<std::string_view> names;
   for (const MergedSource& source : manifest.sources) {
-    if (source.state == state && names.size() <= kMaxNameCount) {
+    if (source.get_state() == state && names.size() <= kMaxNameCount) {
       names.push_back(names.size() < kMaxNameCount ? std::string_view(source.name) : "...");
     }
   }

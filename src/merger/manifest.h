@@ -1,5 +1,6 @@
 #pragma once
 
+#include <compare>
 #include <cstdint>
 #include <span>
 #include <string>
@@ -10,43 +11,80 @@
 #include "stream/slice_directory.h"
 
 // Invariant: of each stamp file in its manifest, a revision of a slice has exactly the slice's
-// events that precede `end_offset`. Revisions are therefore ordered by these offsets, and any two
-// have a least upper bound, which takes each file from the one with the higher offset.
+// events that precede `end_offset` and are not in `skipped_ranges`.
+//
+// Invariant: a manifest stores only values that rise, each in a total order, so any two revisions
+// have a least upper bound. The state is computed from those values, and can fall and recover.
 
 namespace curlew {
 
-/// A source's state only rises from one revision to the next.
 enum class SourceState : std::uint8_t {
   kMissing,   ///< Its watermark had not passed the slice, or its blocks could not be read.
   kGap,       ///< It no longer has all of its events of the slice.
   kComplete,  ///< The revision has every block that the source listed behind its watermark.
 };
 
+/// The relation of a slice to a source's lifetimes.
+enum class SourceRole : std::uint8_t {
+  kExcluded,
+  kAdjacent,  ///< The source has no event in the slice, but can make one of its events uncertain.
+  kExpected,
+};
+
+/// The role of a source according to one edit of its lifetimes. A later edit overrides it.
+struct SourceMembership {
+  std::uint64_t edit_number = 0;
+  SourceRole role = SourceRole::kExpected;
+
+  auto operator<=>(const SourceMembership&) const = default;
+};
+
+/// The bytes of a stamp file from `begin_offset` up to, but not including, `end_offset`.
+struct FileByteRange {
+  std::uint64_t begin_offset = 0;
+  std::uint64_t end_offset = 0;
+
+  [[nodiscard]] bool overlaps(const FileByteRange& other) const {
+    return begin_offset < other.end_offset && other.begin_offset < end_offset;
+  }
+  auto operator<=>(const FileByteRange&) const = default;
+};
+
 struct MergedFile {
   StampFileId id;
   std::string name;  ///< Without ".open".
+  // Both are 0 if no block is merged.
   std::uint64_t begin_offset = 0;
   std::uint64_t end_offset = 0;
   std::uint64_t byte_count = 0;   ///< Of the merged blocks, which need not be adjacent.
   std::uint64_t event_count = 0;  ///< In the slice.
+  /// Bytes that the source had lost. They are sorted, not adjacent, and end before `end_offset`.
+  std::vector<FileByteRange> skipped_ranges;
+  /// The slice may have events up to here: a source has listed them, or a revision has had them.
+  std::uint64_t required_end_offset = 0;
+  /// A listing without a gap had no block of the slice from `end_offset` up to here.
+  std::uint64_t checked_end_offset = 0;
 
-  /// Orders two revisions of the file. The offset alone would do, unless a source with a gap has
-  /// omitted a damaged block.
-  [[nodiscard]] std::pair<std::uint64_t, std::uint64_t> get_progress() const {
-    return {byte_count, end_offset};
-  }
+  /// The greater of two revisions of a file has the first byte that only one of them has.
+  [[nodiscard]] std::strong_ordering compare_merged_bytes(const MergedFile& other) const;
+  /// Returns whether it has every merged byte of `other`.
+  [[nodiscard]] bool includes_bytes(const MergedFile& other) const;
+  [[nodiscard]] bool has_gap() const;
 
   bool operator==(const MergedFile&) const = default;
 };
 
 struct MergedSource {
   std::string name;
-  SourceState state = SourceState::kMissing;
-  ListingVersion version;         ///< Of a listing that is wholly merged, unless it is missing.
+  /// The best result of any listing. It ignores `files` and `membership`: see get_state().
+  SourceState coverage = SourceState::kMissing;
+  ListingVersion version;         ///< Of a listing that is wholly merged; 0 if there is none.
   std::vector<MergedFile> files;  ///< Sorted by `id`.
   /// The last files of the writers that ended without their last block. Sorted.
   std::vector<std::string> unfinished_file_names;
+  SourceMembership membership;
 
+  [[nodiscard]] SourceState get_state() const;
   [[nodiscard]] const MergedFile* find_file(const StampFileId& id) const;
   /// Inserts an empty record if there is none.
   [[nodiscard]] MergedFile& get_file(const StampFileId& id);
@@ -78,7 +116,8 @@ struct SliceManifest {
 
   /// Returns whether this revision has every event of `other`.
   [[nodiscard]] bool includes_events(const SliceManifest& other) const;
-  /// Also requires each source's state to be at least that in `other`.
+  /// Returns whether joining `other` would change nothing but a listing version. Unless this
+  /// revision has a gap, it then has every event of `other`. Its state can be the lower one.
   [[nodiscard]] bool includes_revision(const SliceManifest& other) const;
 
   bool operator==(const SliceManifest&) const = default;

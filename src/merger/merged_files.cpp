@@ -163,7 +163,7 @@ Result<> check_slices(const SourceFileKey& key, const FileExtent& extent, LocalI
     std::vector<std::uint64_t> counts;
     for (const StoredRevision& revision : mergers.fetch_revisions(index, grid).revisions) {
       if (const MergedSource* source = revision.manifest.find_source(key.source);
-          source != nullptr && source->state != SourceState::kMissing) {
+          source != nullptr && source->get_state() != SourceState::kMissing) {
         const MergedFile* file = source->find_file(key.id);
         if ((file != nullptr ? file->end_offset : 0) >= end_offset) {
           counts.push_back(file != nullptr ? file->event_count : 0);

@@ -13,25 +13,51 @@ namespace curlew {
 // Argument-dependent lookup finds these through the format's namespace.
 namespace stream_record {
 
-constexpr std::uint32_t kVersion = 1;
+template <typename Record>
+constexpr std::uint32_t kVersion =
+    std::same_as<Record, SliceManifest> || std::same_as<Record, MergerStatus> ? 2 : 1;
 
 struct Format : FixedWidthFormat {
   using ElementCount = std::uint32_t;
   static bool is_defined(SourceState state) { return state <= SourceState::kComplete; }
+  static bool is_defined(SourceRole role) { return role <= SourceRole::kExpected; }
 };
+
+struct Version1Format : Format {};
+
+template <typename Visitor>
+constexpr bool kIsVersion1 =
+    std::same_as<std::remove_reference_t<Visitor>, FieldDecoder<Version1Format>>;
 
 void visit_fields(MaybeConst<StreamInterval> auto& interval, auto& visitor) {
   visitor(interval.begin_ns, interval.end_ns);
 }
 
+void visit_fields(MaybeConst<FileByteRange> auto& range, auto& visitor) {
+  visitor(range.begin_offset, range.end_offset);
+}
+
 void visit_fields(MaybeConst<MergedFile> auto& file, auto& visitor) {
   visitor(file.id.writer_id, file.id.file_index, file.name, file.begin_offset, file.end_offset,
           file.byte_count, file.event_count);
+  if constexpr (kIsVersion1<decltype(visitor)>) {
+    file.required_end_offset = file.end_offset;
+  } else {
+    // The difference is nearly always 0, which compresses to nothing.
+    std::uint64_t required_size = file.required_end_offset - file.end_offset;
+    visitor(file.skipped_ranges, required_size, file.checked_end_offset);
+    if constexpr (!std::is_const_v<std::remove_reference_t<decltype(file)>>) {
+      file.required_end_offset = file.end_offset + required_size;
+    }
+  }
 }
 
 void visit_fields(MaybeConst<MergedSource> auto& source, auto& visitor) {
-  visitor(source.name, source.state, source.version.index_id, source.version.late_change_count,
+  visitor(source.name, source.coverage, source.version.index_id, source.version.late_change_count,
           source.files, source.unfinished_file_names);
+  if constexpr (!kIsVersion1<decltype(visitor)>) {
+    visitor(source.membership.edit_number, source.membership.role);
+  }
 }
 
 void visit_fields(MaybeConst<SliceManifest> auto& manifest, auto& visitor) {
@@ -50,6 +76,9 @@ void visit_fields(MaybeConst<MergerStatus> auto& status, auto& visitor) {
   visitor(status.grid.length_ns, status.merger_index, status.merger_count, status.run_id,
           status.heartbeat_count, status.first_slice, status.next_slice,
           status.reachable_source_count, status.is_finished, status.changes);
+  if constexpr (!kIsVersion1<decltype(visitor)>) {
+    visitor(status.copy_count, status.settings_count, status.is_refilling, status.has_pending_work);
+  }
 }
 
 void visit_fields(MaybeConst<StreamSource> auto& source, auto& visitor) {
@@ -81,14 +110,24 @@ bool is_valid_slice(SliceGrid grid, std::int64_t slice_index) {
          slice_index <= grid.get_slice_index(kStreamLimit);
 }
 
+bool is_valid_file(const MergedFile& file) {
+  std::uint64_t min_offset = 0;
+  for (const auto& [begin_offset, end_offset] : file.skipped_ranges) {
+    if (begin_offset < min_offset || begin_offset >= end_offset || end_offset >= file.end_offset) {
+      return false;
+    }
+    min_offset = end_offset + 1;
+  }
+  return (file.begin_offset < file.end_offset || file.end_offset == 0) &&
+         file.end_offset <= file.required_end_offset;
+}
+
 bool is_valid(const SliceManifest& manifest) {
   return is_strictly_sorted(manifest.sources, &MergedSource::name) &&
          std::ranges::all_of(manifest.sources, [](const MergedSource& source) {
            return is_strictly_sorted(source.files, &MergedFile::id) &&
                   is_strictly_sorted(source.unfinished_file_names, std::identity{}) &&
-                  std::ranges::all_of(source.files, [](const MergedFile& file) {
-                    return file.begin_offset < file.end_offset;
-                  });
+                  std::ranges::all_of(source.files, is_valid_file);
          });
 }
 
@@ -127,7 +166,7 @@ Bytes encode_stream_record(const Record& record) {
   }
   Bytes bytes(stream_record::kMagic<Record>.begin(), stream_record::kMagic<Record>.end());
   ByteWriter writer(bytes);
-  writer.write_number(stream_record::kVersion);
+  writer.write_number(stream_record::kVersion<Record>);
   writer.write_number(compute_crc32(fields));
   writer.write_bytes(ByteView(frame).first(size));
   return bytes;
@@ -140,20 +179,24 @@ Result<Record> decode_stream_record(ByteView bytes, std::string_view name) {
   header.require_valid(view_as_text(header.read_bytes(kMagic.size())) == kMagic);
   const auto version = header.read_number<std::uint32_t>();
   const auto checksum = header.read_number<std::uint32_t>();
-  if (!header.has_failed() && version != stream_record::kVersion) {
-    return make_input_error("{} has version {}, but this release reads only version {}", name,
-                            version, stream_record::kVersion);
-  }
   const ByteView frame = header.read_bytes(header.get_remaining_size());
   if (const auto size = ZSTD_getFrameContentSize(frame.data(), frame.size());
       !header.has_failed() && size <= kMaxStreamRecordSize) {
     Bytes fields(size);
     if (ZSTD_decompress(fields.data(), size, frame.data(), frame.size()) == size &&
         compute_crc32(fields) == checksum) {
+      if (version > stream_record::kVersion<Record>) {
+        return make_failure("{} has version {}, but this release reads only up to version {}", name,
+                            version, stream_record::kVersion<Record>);
+      }
       Record record;
       ByteReader reader(fields);
-      FieldDecoder<stream_record::Format>{reader}(record);
-      if (!reader.has_failed() && reader.get_remaining_size() == 0 &&
+      if (version == 1) {
+        FieldDecoder<stream_record::Version1Format>{reader}(record);
+      } else {
+        FieldDecoder<stream_record::Format>{reader}(record);
+      }
+      if (version != 0 && !reader.has_failed() && reader.get_remaining_size() == 0 &&
           stream_record::is_valid(record)) {
         return record;
       }

@@ -16,7 +16,8 @@ inline constexpr std::size_t kMaxStreamRecordSize = std::size_t{64} << 20;
 template <typename Record>
 [[nodiscard]] Bytes encode_stream_record(const Record& record);
 
-/// Damage and an unknown version are input errors, whose messages start with `name`.
+/// Damage is an input error. A later version is a failure, so that nothing replaces the file as
+/// damaged. The messages start with `name`.
 template <typename Record>
 [[nodiscard]] Result<Record> decode_stream_record(ByteView bytes, std::string_view name);
 

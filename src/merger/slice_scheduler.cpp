@@ -40,7 +40,8 @@ SliceScheduler::SliceScheduler(const SchedulerOptions& options, std::size_t sour
               .merger_index = options.merger_index,
               .merger_count = options.merger_count,
               .run_id = options.run_id,
-              .first_slice = options.slices.begin},
+              .first_slice = options.slices.begin,
+              .copy_count = options.copy_count},
       peers_(options.merger_count),
       sources_(source_count),
       max_watermark_ns_(options.grid.get_interval(options.slices.begin).begin_ns) {}

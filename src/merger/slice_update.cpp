@@ -97,7 +97,7 @@ class SliceUpdate {
           const MergedSource* base_source = base.manifest->find_source(source.name);
           const MergedFile* base_file =
               base_source != nullptr ? base_source->find_file(file.id) : nullptr;
-          return base_file != nullptr && base_file->get_progress() == file.get_progress();
+          return base_file != nullptr && std::is_eq(base_file->compare_merged_bytes(file));
         })->files.push_back({source.name, file.id});
       }
     }
@@ -118,7 +118,7 @@ class SliceUpdate {
   /// Ends the wait for the sources that no merger lists for this slice any more.
   void settle_unexpected_sources() {
     for (MergedSource& source : manifest_.sources) {
-      if (source.state != SourceState::kMissing) {
+      if (source.coverage != SourceState::kMissing) {
         continue;
       }
       // The lifetime in a source's line states that it has no events at other times.
@@ -132,7 +132,7 @@ class SliceUpdate {
           std::ranges::equal_range(sources_, source.name, {}, &StreamSource::name), add_line);
       std::ranges::for_each(job_.peer_sources, add_line);
       if (!is_expected) {
-        source.state = is_listed ? SourceState::kComplete : SourceState::kGap;
+        source.coverage = is_listed ? SourceState::kComplete : SourceState::kGap;
       }
     }
   }
@@ -157,7 +157,7 @@ class SliceUpdate {
     for (SourceOutcome& outcome : outcomes_) {
       const MergedSource& source = get_source(sources_[outcome.source_index].name);
       const auto& [listing, is_skipped] = job_.sources[outcome.source_index];
-      if (source.state != SourceState::kMissing &&
+      if (source.coverage != SourceState::kMissing &&
           !(listing && has_changed(*listing, source.version, job_.interval))) {
         outcome.version = source.version;
       } else if (!is_skipped && (!job_.is_revision_deferred || revisions_.empty())) {
@@ -207,6 +207,7 @@ class SliceUpdate {
           file.begin_offset = first_range.begin_offset;
         }
         file.end_offset = blocks.end_offset;
+        file.required_end_offset = std::max(file.required_end_offset, file.end_offset);
         file.byte_count += count_bytes_before(blocks.ranges, blocks.end_offset);
       }
       if (!merged || blocks.end_offset < blocks.ranges.back().end_offset) {
@@ -236,7 +237,7 @@ class SliceUpdate {
       if (!outcome.error.empty()) {
         // A listed file is gone. Without a new version, the slice gets its events if it returns.
         if (listing.watermark_ns >= job_.interval.end_ns) {
-          source.state = std::max(source.state, SourceState::kGap);
+          source.coverage = std::max(source.coverage, SourceState::kGap);
         }
         continue;
       }
@@ -245,8 +246,8 @@ class SliceUpdate {
       }
       if (listing.watermark_ns >= job_.interval.end_ns) {
         refreshed_count_ += source.version != listing.version ? 1 : 0;
-        source.state =
-            std::max(source.state, listing.has_gap ? SourceState::kGap : SourceState::kComplete);
+        source.coverage =
+            std::max(source.coverage, listing.has_gap ? SourceState::kGap : SourceState::kComplete);
         source.version = listing.version;
         outcome.version = listing.version;
       }

@@ -28,8 +28,8 @@ Json make_slice_json(const FollowedSlice& slice) {
       {"gap_sources", Json::array()},
       {"unfinished_files", Json::array()}};
   for (const MergedSource& source : manifest.sources) {
-    if (source.state != SourceState::kComplete) {
-      json[source.state == SourceState::kGap ? "gap_sources" : "missing_sources"].push_back(
+    if (source.get_state() != SourceState::kComplete) {
+      json[source.get_state() == SourceState::kGap ? "gap_sources" : "missing_sources"].push_back(
           source.name);
     }
     for (const std::string& file_name : source.unfinished_file_names) {

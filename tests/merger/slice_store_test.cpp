@@ -16,7 +16,10 @@ const SliceManifest sample_manifest{
     .interval = {1'800'000'000'000'000'000, 1'800'000'000'500'000'000},
     .revision = 2,
     .data = {0x1234, 5000, 77, {900, 800, 30, 20, 40'000, 50'000}},
-    .sources = {{"a", SourceState::kComplete, {5, 6}, {{{7, 8}, "f.stamps", 128, 9000, 4000, 900}}},
+    .sources = {{"a",
+                 SourceState::kComplete,
+                 {5, 6},
+                 {{{7, 8}, "f.stamps", 128, 9000, 4000, 900, {}, 9000}}},
                 {"b", SourceState::kGap, {1, 0}, {}, {"g.00000001.open.stamps"}},
                 {"c"}}};
 const MergerStatus sample_status{{500'000'000}, 1,    3,    99,   12,

@@ -27,7 +27,7 @@ class DamagedBlockTest : public testing::Test {
             .manifest = {.interval = {0, 10},
                          .revision = 1,
                          .data = {.id = byte_count},
-                         .sources = {{.name = "host", .state = state, .files = {file}}}}};
+                         .sources = {{.name = "host", .coverage = state, .files = {file}}}}};
   }
 
   std::optional<SliceManifest> update_from(const std::vector<StoredRevision>& revisions) {

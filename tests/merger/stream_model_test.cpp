@@ -229,14 +229,14 @@ class World {
         expected.emplace(key, offset);
         ++counts[key];
         coverage_.inherited_deletion_count += file.is_deleted ? 1 : 0;
-      } else if (source.state == SourceState::kComplete) {
+      } else if (source.get_state() == SourceState::kComplete) {
         EXPECT_TRUE(file.blocks[offset - 1].is_late) << "a complete source lacks an event";
       }
     });
     EXPECT_EQ(data_[manifest.data.id], expected);
     for (std::size_t index = 0; index < sources_.size(); ++index) {
       const MergedSource& source = manifest.sources[index];
-      EXPECT_TRUE(source.state == SourceState::kMissing ||
+      EXPECT_TRUE(source.get_state() == SourceState::kMissing ||
                   sources_[index].listing.watermark_ns >= manifest.interval.end_ns);
       for (const MergedFile& file : source.files) {
         EXPECT_EQ(file.event_count, (counts[{source.name, file.id}]));
@@ -275,7 +275,7 @@ class World {
                     }
                     const MergedSource& source = entry->second.sources[source_index];
                     const MergedFile* file = source.find_file({0, file_index});
-                    return source.state == SourceState::kComplete && file != nullptr &&
+                    return source.get_state() == SourceState::kComplete && file != nullptr &&
                            offset < file->end_offset;
                   });
     }
