@@ -4,6 +4,8 @@
 #include <charconv>
 #include <string>
 
+#include "stamp_format/records.h"
+
 namespace curlew {
 namespace {
 
@@ -40,6 +42,15 @@ std::optional<RotatedFileName> parse_rotated_path(const std::filesystem::path& p
     }
   }
   return std::nullopt;
+}
+
+std::filesystem::path get_source_path(const std::filesystem::path& path,
+                                      std::uint64_t file_number) {
+  const std::optional<RotatedFileName> name = parse_rotated_path(path);
+  return name && name->file_number == file_number &&
+                 file_number != stamp_format::FileHeader::kNoFileNumber
+             ? name->writer_path
+             : path;
 }
 
 std::filesystem::path get_writer_directory(const std::filesystem::path& writer_path) {

@@ -19,6 +19,11 @@ struct RotatedFileName {
 /// Returns std::nullopt unless `path` is a possible result of format_rotated_path().
 [[nodiscard]] std::optional<RotatedFileName> parse_rotated_path(const std::filesystem::path& path);
 
+/// Returns the path that names a file's events in the `source` column: its writer's if `path` has
+/// the `file_number` of the file's header, and otherwise `path`.
+[[nodiscard]] std::filesystem::path get_source_path(const std::filesystem::path& path,
+                                                    std::uint64_t file_number);
+
 [[nodiscard]] std::filesystem::path get_writer_directory(const std::filesystem::path& writer_path);
 
 }  // namespace curlew

@@ -18,7 +18,7 @@ constexpr std::string_view kIndexMagic =
 constexpr std::string_view kCheckpointMagic =
     "\x89"
     "CURLEWP";
-constexpr std::uint32_t kIndexFormatVersion = 2;
+constexpr std::uint32_t kIndexFormatVersion = 3;
 constexpr std::uint32_t kCheckpointFormatVersion = 1;
 /// Keeps offsets, cell numbers and page numbers far from an overflow.
 constexpr std::int64_t kMaxIndexNumber = std::int64_t{1} << 56;
@@ -181,6 +181,15 @@ void visit_fields(MaybeConst<PublisherRun> auto& run, auto& visitor) {
   visitor(run.id, run.first_sequence_number);
 }
 
+void visit_fields(MaybeConst<ListedLoss> auto& loss, auto& visitor) {
+  visitor(loss.file_id.writer_id, loss.file_id.file_index, loss.begin_offset, loss.end_offset,
+          loss.interval);
+}
+
+void visit_fields(MaybeConst<HostBoot> auto& boot, auto& visitor) {
+  visitor(boot.boot_key, boot.first_watermark_ns, boot.unclosed_watermark_ns);
+}
+
 Bytes encode_stamp_index(const StampIndex& index) {
   return encode_envelope(
       kIndexMagic, kIndexFormatVersion, [&index](IndexEncoder& encoder, ByteWriter& writer) {
@@ -194,7 +203,7 @@ Bytes encode_stamp_index(const StampIndex& index) {
         for (const auto& [id, indexed] : index.files) {
           encode_indexed_file(indexed, encoder, writer);
         }
-        encoder(index.runs);
+        encoder(index.runs, index.losses, index.boots);
       });
 }
 
@@ -220,6 +229,15 @@ Result<StampIndex> decode_stamp_index(ByteView bytes, std::optional<StreamInterv
     if (version >= 2) {
       decoder(index.runs);
       reader.require_valid(index.runs.size() <= kMaxPublisherRunCount);
+    }
+    if (version >= 3) {
+      decoder(index.losses, index.boots);
+      reader.require_valid(index.losses.size() <= kMaxLossCount &&
+                           index.boots.size() <= kMaxBootCount &&
+                           std::ranges::all_of(index.losses, [](const ListedLoss& loss) {
+                             return loss.begin_offset < loss.end_offset &&
+                                    loss.end_offset <= ListedLoss::kUnknownOffset;
+                           }));
     }
   };
   CURLEW_RETURN_IF_ERROR(decode_envelope(kIndexMagic, kIndexFormatVersion, bytes, decode_body));

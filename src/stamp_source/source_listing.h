@@ -71,6 +71,33 @@ struct LateChange {
   bool operator==(const LateChange&) const = default;
 };
 
+/// Events that the host never listed, although their writer confirmed or refused them.
+struct ListedLoss {
+  /// Is past the end of any file.
+  static constexpr std::uint64_t kUnknownOffset = std::uint64_t{1} << 55;
+
+  StampFileId file_id;  ///< Zero for the union of the oldest losses.
+  /// The loss ends if the file returns with these bytes. It is 0 if no file has the events, as
+  /// after a refusal, and `end_offset` is then kUnknownOffset.
+  std::uint64_t begin_offset = 0;
+  std::uint64_t end_offset = kUnknownOffset;
+  StreamInterval interval;
+
+  auto operator<=>(const ListedLoss&) const = default;
+};
+
+/// A boot of the host in which the publisher ran.
+struct HostBoot {
+  std::uint64_t boot_key = 0;  ///< A hash of the kernel's boot identifier, or 0 if it is unknown.
+  /// The host's own watermark at the publisher's first update in this boot.
+  std::int64_t first_watermark_ns = stamp_format::kNoTimeNs;
+  /// The highest last watermark among the writers that an earlier boot's end left unclosed. Until
+  /// such a writer counts here, it holds the listing's watermark.
+  std::int64_t unclosed_watermark_ns = stamp_format::kNoTimeNs;
+
+  bool operator==(const HostBoot&) const = default;
+};
+
 /// What one source has for one interval.
 struct SourceListing {
   ListingVersion version;
@@ -78,9 +105,12 @@ struct SourceListing {
   /// after a wrong estimate, and then with a late change.
   std::int64_t watermark_ns = stamp_format::kNoTimeNs;
   std::int64_t max_time_ns = stamp_format::kNoTimeNs;  ///< Of all listed events, at any time.
-  /// Events of the interval may be lost for good: it precedes the index, as after a restart with an
-  /// empty disk, or a file was damaged, or deleted too early. `ranges` has the remaining ones.
+  /// `ranges` may lack events of the interval: it has `losses`, precedes the index, or its files
+  /// have been deleted. Without `losses`, a slice that was complete has all of those events.
   bool has_gap = false;
+  /// Those that overlap the interval. A slice lacks their events even if it was complete. Adding or
+  /// removing one behind the watermark is a late change.
+  std::vector<ListedLoss> losses;
   /// Every durable block with an event in the interval, or within 1 ms plus the block's
   /// `max_distance_ns` of it. They are disjoint, not adjacent, and sorted by file identifier and
   /// offset. Unless it has a gap, a later listing of the same index only adds higher offsets.
@@ -90,6 +120,7 @@ struct SourceListing {
   /// For all times, and at most 32: older ones are united. An interval that was complete at
   /// `late_change_count` c is unchanged unless it overlaps a change whose number exceeds c.
   std::vector<LateChange> late_changes;
+  std::vector<HostBoot> boots;  ///< The latest ones, in order.
 
   [[nodiscard]] bool is_complete(const StreamInterval& interval) const {
     return watermark_ns >= interval.end_ns && !has_gap;

@@ -110,6 +110,39 @@ void StampIndex::add_late_change(const StreamInterval& interval) {
   }
 }
 
+void StampIndex::add_loss(const ListedLoss& loss) {
+  const auto extended = std::ranges::find_if(losses, [&loss](const ListedLoss& other) {
+    if (other.file_id != loss.file_id || (other.begin_offset == 0) != (loss.begin_offset == 0)) {
+      return false;
+    }
+    return loss.begin_offset == 0
+               ? other.interval.overlaps(loss.interval)
+               : loss.begin_offset <= other.end_offset && other.begin_offset <= loss.end_offset;
+  });
+  if (extended != losses.end()) {
+    extended->begin_offset = std::min(extended->begin_offset, loss.begin_offset);
+    extended->end_offset = std::max(extended->end_offset, loss.end_offset);
+    extended->interval = unite_intervals(extended->interval, loss.interval);
+    return;
+  }
+  losses.push_back(loss);
+  if (losses.size() > kMaxLossCount) {
+    losses[1] = {.interval = unite_intervals(losses[0].interval, losses[1].interval)};
+    losses.erase(losses.begin());
+  }
+}
+
+void StampIndex::add_boot(std::uint64_t boot_key, std::int64_t host_watermark_ns) {
+  if (boots.empty() || boots.back().boot_key != boot_key) {
+    boots.push_back({boot_key, host_watermark_ns});
+  }
+  if (boots.size() > kMaxBootCount) {
+    boots[1].unclosed_watermark_ns =
+        std::max(boots[0].unclosed_watermark_ns, boots[1].unclosed_watermark_ns);
+    boots.erase(boots.begin());
+  }
+}
+
 void StampIndex::add_run(std::uint32_t run_id) {
   runs.push_back({run_id, sequence_number + 1});
   if (runs.size() > kMaxPublisherRunCount) {
@@ -177,12 +210,18 @@ Result<SourceListing> select_interval(const StampIndex& index, const StreamInter
   SourceListing listing{.version = index.version,
                         .watermark_ns = index.watermark_ns,
                         .max_time_ns = index.max_time_ns,
-                        .late_changes = index.late_changes};
+                        .late_changes = index.late_changes,
+                        .boots = index.boots};
   if (interval.begin_ns >= interval.end_ns) {
     return listing;
   }
-  listing.has_gap = std::ranges::any_of(
-      index.gaps, [&interval](const StreamInterval& gap) { return gap.overlaps(interval); });
+  std::ranges::copy_if(
+      index.losses, std::back_inserter(listing.losses),
+      [&interval](const ListedLoss& loss) { return loss.interval.overlaps(interval); });
+  listing.has_gap = !listing.losses.empty() ||
+                    std::ranges::any_of(index.gaps, [&interval](const StreamInterval& gap) {
+                      return gap.overlaps(interval);
+                    });
   for (const auto& [id, indexed] : index.files) {
     IndexedFile selected;
     for (const IndexEntry& entry : indexed.entries) {

@@ -23,7 +23,9 @@ inline constexpr const char* kListingName = "listing";
 inline constexpr std::size_t kMaxIndexFileSize = std::size_t{1} << 20;
 inline constexpr std::int64_t kPageCellCount = 300;
 inline constexpr std::size_t kMaxLateChangeCount = 32;
-inline constexpr std::size_t kMaxPublisherRunCount = 32;
+inline constexpr std::size_t kMaxPublisherRunCount = 256;
+inline constexpr std::size_t kMaxLossCount = 256;
+inline constexpr std::size_t kMaxBootCount = 32;
 
 /// These round down, and get_cell_interval() saturates.
 [[nodiscard]] std::int64_t get_cell_number(std::int64_t time_ns);
@@ -90,10 +92,17 @@ struct StampIndex {
   std::vector<LateChange> late_changes;
   std::map<StampFileId, IndexedFile> files;
   std::vector<PublisherRun> runs;  ///< The latest ones, in order.
+  std::vector<ListedLoss> losses;  ///< The oldest one is first.
+  std::vector<HostBoot> boots;     ///< The latest ones, in order.
 
   // These keep their lists sorted and short, by uniting the oldest elements.
   void add_gap(const StreamInterval& interval);
   void add_late_change(const StreamInterval& interval);
+  /// Extends a loss of the same file whose bytes, or without bytes whose times, touch the new one.
+  void add_loss(const ListedLoss& loss);
+
+  /// Does nothing if `boot_key` is that of the latest boot.
+  void add_boot(std::uint64_t boot_key, std::int64_t host_watermark_ns);
 
   /// Begins a run with the next listing.
   void add_run(std::uint32_t run_id);

@@ -65,9 +65,9 @@ Result<InputOrigin> BlockStampReader::read_origin() {
                           : origin.series_writer_key;
   if (header_.file_number != FileHeader::kNoFileNumber) {
     origin.file_number = header_.file_number;
-    if (const auto name = parse_rotated_path(strip_compression_extension(summary.name));
-        name && name->file_number == header_.file_number) {
-      origin.source = name->writer_path;
+    const std::filesystem::path path = strip_compression_extension(summary.name);
+    if (const auto source = get_source_path(path, header_.file_number); source != path) {
+      origin.source = source;
     }
   }
   origin.is_series_continued = last.kind == stamp_format::BlockKind::kEndOfFile;
