@@ -9,13 +9,10 @@
 namespace curlew {
 namespace {
 
-/// Servers that limit time to a wider interval cannot tell how a round trip is split.
-constexpr Duration kMaxConfirmingWidth = std::chrono::microseconds{200};
 /// Queueing and rate uncertainty widen a path's limits. Beyond this much, they can hide a false
 /// split.
 constexpr Duration kMaxConfirmedExcess = std::chrono::microseconds{60};
-/// If more declarations are ignored than servers may lie, a restored one may be false by this much.
-/// The host overlooks such an error at any time.
+/// A restored declaration may be false by this much. The host overlooks such an error at any time.
 constexpr Duration kMaxUnconfirmedDelay = std::chrono::microseconds{20};
 /// An older bound excludes nothing, and its extrapolation could overflow.
 constexpr Duration kMaxProvedBoundAge = std::chrono::hours{1};
@@ -192,50 +189,42 @@ bool DeclarationMonitor::has_suspect_path() const {
 }
 
 void DeclarationMonitor::review_suspect_paths(std::span<const SourceDiagnostics> sources) {
+  const TimeInterval proved{proved_bound_->earliest, proved_bound_->latest};
   // The estimator has the limits of an ignored path without its declaration.
-  TimeInterval common{UnixTime::min(), UnixTime::max()};
-  std::vector<std::optional<TimeInterval>> declared_intervals(paths_.size());
-  for (std::size_t index = 0; index < paths_.size(); ++index) {
+  const auto find_declared_interval = [&](std::size_t index) -> std::optional<TimeInterval> {
     const SourceDiagnostics& source = sources[index];
-    if (!source.earliest || !source.latest || source.verdict == SourceVerdict::kFalseticker) {
-      continue;
+    const Path& path = paths_[index];
+    if (path.state == DeclarationState::kTrusted || !source.earliest || !source.latest ||
+        source.verdict == SourceVerdict::kFalseticker) {
+      return std::nullopt;
     }
-    common = common.intersect_with({*source.earliest, *source.latest});
-    if (const Path& path = paths_[index]; path.state != DeclarationState::kTrusted) {
-      declared_intervals[index] = {*source.earliest + path.min_delays.reverse,
-                                   *source.latest - path.min_delays.forward};
-    }
-  }
-  if (common.is_empty()) {
-    return;
-  }
+    return TimeInterval{*source.earliest + path.min_delays.reverse,
+                        *source.latest - path.min_delays.forward};
+  };
   const auto is_excluded = [&](std::size_t index) {
-    return declared_intervals[index] && !declared_intervals[index]->overlaps_with(common);
+    const std::optional<TimeInterval> declared = find_declared_interval(index);
+    return declared && !declared->overlaps_with(proved);
   };
   const bool is_disproof = exceeds_liar_count(is_excluded);
-  // Paths that have changed alike agree with each other, so their agreement confirms nothing.
-  const bool needs_proof = exceeds_liar_count(
-      [&](std::size_t index) { return paths_[index].state != DeclarationState::kTrusted; });
-  const auto is_confirmed = [&](const TimeInterval& declared) {
-    const TimeInterval tolerated = declared.widen_by(kMaxUnconfirmedDelay);
-    return declared.contains(common.low + common.get_width() / 2) &&
-           (!needs_proof || (tolerated.contains(common.low) && tolerated.contains(common.high)));
-  };
   for (std::size_t index = 0; index < paths_.size(); ++index) {
     Path& path = paths_[index];
-    if (path.state != DeclarationState::kSuspect || !declared_intervals[index]) {
+    const std::optional<TimeInterval> declared = find_declared_interval(index);
+    if (path.state != DeclarationState::kSuspect || !declared) {
+      continue;
+    }
+    if (is_excluded(index)) {
+      set_state(path, is_disproof ? DeclarationState::kDisproved : DeclarationState::kSuspect);
       continue;
     }
     const Duration path_width =
         *sources[index].latest - *sources[index].earliest - 2 * path.server_error;
-    if (is_disproof && is_excluded(index)) {
-      set_state(path, DeclarationState::kDisproved);
-    } else if ((!needs_proof && !is_excluded(index) && path.is_cleared_by_new_server()) ||
-               (common.get_width() <= kMaxConfirmingWidth &&
-                path_width - kMaxConfirmedExcess <= path.min_round_trip &&
-                !is_recent(path.short_round_trip_counter, path.last_counter) &&
-                is_confirmed(*declared_intervals[index]))) {
+    const TimeInterval tolerated = declared->widen_by(kMaxUnconfirmedDelay);
+    if (path.is_cleared_by_new_server() ||
+        (tolerated.contains(proved.low) && tolerated.contains(proved.high) &&
+         path_width - kMaxConfirmedExcess <= path.min_round_trip &&
+         !is_recent(path.short_round_trip_counter, path.last_counter))) {
       set_state(path, DeclarationState::kTrusted);
+      path.conflict_counter.reset();
     }
   }
 }

@@ -22,8 +22,9 @@ enum class DeclarationAction : std::uint8_t {
 
 /// Decides which declared minimum delays the estimator may use; see journal/declarations.md.
 ///
-/// Ignoring a declaration only widens a path's limits, so no liar can make an answer wrong through
-/// this class. A liar can cost its own path the declaration, and no other path.
+/// Invariant: a declaration is trusted again, or disproved by anything but its own path's round
+/// trips, only on the evidence of the proved bound. Each end of that has more votes than may lie.
+/// A liar can therefore cost its own path the declaration, and affect no other path's wrongly.
 class DeclarationMonitor {
  public:
   /// Trusts every declaration.
@@ -54,8 +55,8 @@ class DeclarationMonitor {
 
   [[nodiscard]] bool has_suspect_path() const;
 
-  /// Confirms or disproves suspect declarations. `sources` are the estimator's, while it has a
-  /// bound.
+  /// Confirms or disproves suspect declarations. Call it after record_proved_bound(), with the
+  /// estimator's `sources` at the counter value of that bound.
   void review_suspect_paths(std::span<const SourceDiagnostics> sources);
 
   [[nodiscard]] DeclarationState get_state(std::size_t server_index) const {

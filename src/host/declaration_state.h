@@ -10,8 +10,8 @@ enum class DeclarationState : std::uint8_t {
   kTrusted,
   /// Ignored until the operator changes the declaration.
   kDisproved,
-  /// Either the declaration is false or a clock was wrong. Ignored until the nearest servers
-  /// confirm it.
+  /// Either the declaration is false or a clock was wrong. Ignored until the proved bound
+  /// confirms it.
   kSuspect,
 };
 

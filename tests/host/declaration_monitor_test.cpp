@@ -37,6 +37,19 @@ class DeclaredRouteTest : public HostFixture {
     }
   }
 
+  void add_third_near_server() {
+    servers[2] = servers[0];
+    settings.servers[2].min_delays = {};
+  }
+
+  /// The freeze is shorter than the declared round trips.
+  void freeze_briefly() {
+    expected_error.reset();
+    freeze_machine(200us);
+    run_for(3s);
+    expected_error = 0s;
+  }
+
   [[nodiscard]] std::vector<DeclarationState> get_states() const {
     std::vector<DeclarationState> states;
     for (const ServerStatus& server : get_status().servers) {
@@ -55,14 +68,51 @@ class DeclaredRouteTest : public HostFixture {
   }
 };
 
-TEST_F(DeclaredRouteTest, OneDirectionDisprovesASharedCircuitBeforeAnyWrongAnswer) {
+// The packets are also those of a freeze beside two near liars, so nothing is disproved.
+TEST_F(DeclaredRouteTest, OneDirectionSuspendsASharedCircuitBeforeAnyWrongAnswer) {
   synchronize_host();
   set_delays(2, 100us, 700us);
   run_for(5min);
   EXPECT_THAT(get_states(),
-              ElementsAre(kTrusted, kTrusted, kDisproved, kDisproved, kDisproved, kDisproved));
+              ElementsAre(kTrusted, kTrusted, kSuspect, kSuspect, kSuspect, kSuspect));
   EXPECT_EQ(get_status().contradiction_count, 1U);
   EXPECT_TRUE(read_clock().has_time());
+}
+
+TEST_F(DeclaredRouteTest, ThreeNearServersDisproveASharedCircuitBeforeAnyWrongAnswer) {
+  add_third_near_server();
+  synchronize_host();
+  set_delays(3, 100us, 700us);
+  run_for(5min);
+  EXPECT_THAT(get_states(),
+              ElementsAre(kTrusted, kTrusted, kTrusted, kDisproved, kDisproved, kDisproved));
+  EXPECT_EQ(get_status().contradiction_count, 1U);
+  EXPECT_TRUE(read_clock().has_time());
+}
+
+TEST_F(DeclaredRouteTest, LiarsThatMatchFalseDeclarationsDoNotRestoreThem) {
+  synchronize_host();
+  set_delays(2, 100us, 700us);
+  servers[0].is_reachable = servers[1].is_reachable = false;
+  run_for(4min);
+  const std::vector<DeclarationState> states = get_states();
+  ASSERT_THAT(states, ElementsAre(kTrusted, kTrusted, kSuspect, kSuspect, kSuspect, kSuspect));
+  for (const std::size_t index : {0, 1}) {
+    servers[index].is_reachable = true;
+    servers[index].server_error = -300us;
+    run_for(4min);
+    EXPECT_EQ(get_states(), states);
+  }
+}
+
+TEST_F(DeclaredRouteTest, NearLiarsDoNotDisproveTrueDeclarationsAfterAFreeze) {
+  synchronize_host();
+  set_server_errors(2, 200us);
+  run_for(10s);
+  freeze_briefly();
+  run_for(4min);
+  EXPECT_EQ(get_status().contradiction_count, 1U);
+  EXPECT_THAT(get_states(), Each(testing::Ne(kDisproved)));
 }
 
 TEST_F(DeclaredRouteTest, DeclarationsStayIgnoredWithoutANearServerAndAcrossAReboot) {
@@ -132,16 +182,24 @@ TEST_F(DeclaredRouteTest, DisproofOfOnePathToAServerLeavesItsOtherPath) {
   EXPECT_EQ(get_states(), expected);
 }
 
-TEST_F(DeclaredRouteTest, NearServersConfirmTheDeclarationsAfterAShortFreeze) {
+TEST_F(DeclaredRouteTest, ThreeNearServersConfirmTheDeclarationsAfterAShortFreeze) {
+  add_third_near_server();
   synchronize_host();
-  expected_error.reset();
-  freeze_machine(200us);
-  run_for(3s);
-  expected_error = 0s;
+  freeze_briefly();
   run_for(1min);
   EXPECT_THAT(get_states(), Each(kTrusted));
   EXPECT_EQ(get_status().contradiction_count, 1U);
   EXPECT_LT(read_clock().get_bound_ns(), 50'000);
+}
+
+// The packets are also those of a reroute beside two near liars.
+TEST_F(DeclaredRouteTest, TwoNearServersDoNotConfirmTheDeclarationsAfterAShortFreeze) {
+  synchronize_host();
+  freeze_briefly();
+  run_for(10min);
+  EXPECT_THAT(get_states(),
+              ElementsAre(kTrusted, kTrusted, kSuspect, kSuspect, kSuspect, kSuspect));
+  EXPECT_LT(read_clock().get_bound_ns(), 450'000);
 }
 
 TEST_F(DeclaredRouteTest, LongFreezeIsNoEvidenceAgainstTheDeclarations) {
