@@ -1,9 +1,15 @@
 #include "merger/merged_files.h"
 
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <unistd.h>
+
 #include <algorithm>
+#include <cstdio>
 #include <set>
 
 #include "common/time_text.h"
+#include "merger/slice_store.h"
 #include "merger/stream_follower.h"
 #include "platform/posix_file_system.h"
 #include "stamp_source/index_codec.h"
@@ -16,6 +22,7 @@ namespace {
 
 /// What the stream must have of one file.
 struct FileExtent {
+  std::uint64_t size = 0;
   std::uint64_t event_count = 0;
   StreamInterval interval{kStreamLimit, 0};  ///< Its slices are the ones that read the file.
 
@@ -49,7 +56,7 @@ Result<FileExtent> measure_file(LocalStampFile& file, stamp_format::ReferencePoi
   }
   const stamp_format::BlockHeader& last = input.last_header;
   const auto margin_ns = static_cast<std::int64_t>(get_slice_margin_ns(last.totals));
-  FileExtent extent{.event_count = last.totals.event_count};
+  FileExtent extent{.size = size, .event_count = last.totals.event_count};
   for (const std::int64_t time_ns : {min_time_ns, last.totals.max_time_ns}) {
     if (last.totals.event_count > last.totals.counter_event_count) {
       extent.add_time(time_ns, margin_ns);
@@ -147,55 +154,145 @@ Result<> check_distinct_mergers(const std::vector<MergerSet::Status>& statuses) 
   return {};
 }
 
-Result<> check_slices(const SourceFileKey& key, const FileExtent& extent, LocalIndex& local_index,
-                      MergerSet& mergers, const StreamStart& start, std::size_t copy_count) {
-  const auto [grid, first_slice] = start;
-  // The publisher lists a block for whole intervals of its index.
-  const SliceGrid index_grid{kIndexIntervalNs};
-  const SliceRange cells = index_grid.get_slices(extent.interval);
-  const SliceRange slices =
-      grid.get_slices({cells.begin * kIndexIntervalNs, cells.end * kIndexIntervalNs});
-  std::uint64_t event_count = 0;
-  for (std::int64_t index = slices.end - 1; index >= std::max(slices.begin, first_slice); --index) {
+/// Counts the copies of the files of one source.
+class CopyCheck {
+ public:
+  CopyCheck(const MergedFileOptions& options, MergerSet& mergers, StreamStart start,
+            LocalIndex& local_index)
+      : options_(options), mergers_(mergers), start_(start), local_index_(local_index) {}
+
+  /// An error says why the file cannot be deleted. Sets `has_failure` if it may be a merger's.
+  Result<> check_slices(const StampFileId& id, const FileExtent& extent, bool& has_failure) {
+    const auto [grid, first_slice] = start_;
+    // The publisher lists a block for whole intervals of its index.
+    const SliceGrid index_grid{kIndexIntervalNs};
+    const SliceRange cells = index_grid.get_slices(extent.interval);
+    const SliceRange slices =
+        grid.get_slices({cells.begin * kIndexIntervalNs, cells.end * kIndexIntervalNs});
+    std::uint64_t event_count = 0;
+    for (auto index = slices.end - 1; index >= std::max(slices.begin, first_slice); --index) {
+      CURLEW_ASSIGN_OR_RETURN(SliceCopies copies, find_copies(id, index));
+      if (copies.event_counts.size() < options_.copy_count) {
+        has_failure = !copies.errors.empty();
+        return make_failure(
+            "{} of {} mergers have merged it as source {} into the slice from {}{}{}",
+            copies.event_counts.size(), options_.copy_count, options_.source_name,
+            format_time(UnixTime{Duration{grid.get_interval(index).begin_ns}}),
+            has_failure ? "; " : "", fmt::join(copies.errors, "; "));
+      }
+      std::ranges::sort(copies.event_counts, std::greater{});
+      event_count += copies.event_counts[options_.copy_count - 1];
+    }
+    if (event_count != extent.event_count) {
+      return make_failure("the stream has {} of its {} events", event_count, extent.event_count);
+    }
+    return {};
+  }
+
+ private:
+  struct SliceCopies {
+    std::vector<std::uint64_t> event_counts;  ///< Of the file, in each copy with all its blocks.
+    std::vector<std::string> errors;          ///< Of the mergers that could not be read.
+  };
+
+  /// A merger removes a revision's data when it stores the next one, so a failure is tried again.
+  Result<SliceCopies> find_copies(const StampFileId& id, std::int64_t slice_index) {
     // A slice also needs the blocks of events next to it, which can make its own uncertain.
-    CURLEW_ASSIGN_OR_RETURN(const std::uint64_t end_offset,
-                            local_index.find_end_offset(key.id, grid.get_interval(index)));
-    std::vector<std::uint64_t> counts;
-    for (const StoredRevision& revision : mergers.fetch_revisions(index, grid).revisions) {
-      if (const MergedSource* source = revision.manifest.find_source(key.source);
-          source != nullptr && source->get_state() != SourceState::kMissing) {
-        const MergedFile* file = source->find_file(key.id);
-        if ((file != nullptr ? file->end_offset : 0) >= end_offset) {
-          counts.push_back(file != nullptr ? file->event_count : 0);
-        }
+    CURLEW_ASSIGN_OR_RETURN(
+        const std::uint64_t end_offset,
+        local_index_.find_end_offset(id, start_.grid.get_interval(slice_index)));
+    SliceCopies copies = read_copies(id, slice_index, end_offset);
+    if (copies.event_counts.size() < options_.copy_count && !copies.errors.empty()) {
+      copies = read_copies(id, slice_index, end_offset);
+    }
+    return copies;
+  }
+
+  SliceCopies read_copies(const StampFileId& id, std::int64_t slice_index,
+                          std::uint64_t end_offset) {
+    RevisionList list = mergers_.fetch_revisions(slice_index, start_.grid);
+    SliceCopies copies{.errors = std::move(list.warnings)};
+    for (const MergerSet::Status& status : mergers_.get_statuses(start_.grid)) {
+      if (!status) {
+        copies.errors.push_back(status.error().message);
       }
     }
-    if (counts.size() < copy_count) {
-      return make_failure("{} of {} mergers have merged it as source {} into the slice from {}",
-                          counts.size(), copy_count, key.source,
-                          format_time(UnixTime{Duration{grid.get_interval(index).begin_ns}}));
+    for (const StoredRevision& revision : list.revisions) {
+      const MergedSource* source = revision.manifest.find_source(options_.source_name);
+      if (source == nullptr || source->get_state() == SourceState::kMissing) {
+        continue;
+      }
+      const MergedFile* file = source->find_file(id);
+      if (file != nullptr ? file->end_offset < end_offset || file->has_gap() : end_offset != 0) {
+        continue;
+      }
+      if (const Result<> result = mergers_.check_data_size(slice_index, revision); result) {
+        copies.event_counts.push_back(file != nullptr ? file->event_count : 0);
+      } else {
+        copies.errors.push_back(result.error().message);
+      }
     }
-    std::ranges::sort(counts, std::greater{});
-    event_count += counts[copy_count - 1];
+    return copies;
   }
-  if (event_count != extent.event_count) {
-    return make_failure("the stream has {} of its {} events", event_count, extent.event_count);
+
+  const MergedFileOptions& options_;
+  MergerSet& mergers_;
+  StreamStart start_;
+  LocalIndex& local_index_;
+};
+
+/// A file as it was examined.
+struct ExaminedFile {
+  ListedFile file;
+  std::uint64_t size = 0;
+};
+
+/// Fails unless `name` is the examined file.
+Result<> check_identity(const std::filesystem::path& directory, const std::string& name,
+                        const ExaminedFile& examined) {
+  CURLEW_ASSIGN_OR_RETURN(const auto file,
+                          LocalStampFile::open(directory, {name, examined.file.header}));
+  if (!file || file->get_file().name != name || file->read_size() != examined.size) {
+    return make_failure("it was moved or changed during the check");
   }
   return {};
 }
 
+/// A name can get another file at any time, so the file is identified under a private name.
+Result<> remove_examined_file(const std::filesystem::path& directory,
+                              const ExaminedFile& examined) {
+  const std::filesystem::path path = directory / examined.file.name;
+  const std::string private_name = fmt::format(".deleting.{:016x}", draw_random_id());
+  const std::filesystem::path private_path = directory / private_name;
+  if (::rename(path.c_str(), private_path.c_str()) != 0) {
+    return make_errno_failure("cannot delete it");
+  }
+  Result<> result = check_identity(directory, private_name, examined);
+  if (result && ::unlink(private_path.c_str()) != 0) {
+    result = make_errno_failure("cannot delete it");
+  }
+  if (!result &&
+      ::renameat2(AT_FDCWD, private_path.c_str(), AT_FDCWD, path.c_str(), RENAME_NOREPLACE) != 0) {
+    return make_errno_failure("{}; it is now {}, and cannot get its name back",
+                              result.error().message, private_name);
+  }
+  return result;
+}
+
 }  // namespace
 
-Result<std::vector<FileVerdict>> check_merged_files(const std::filesystem::path& directory,
-                                                    const std::string& source_name,
-                                                    MergerSet& mergers, std::size_t copy_count) {
+Result<std::vector<FileVerdict>> check_merged_files(const MergedFileOptions& options,
+                                                    MergerSet& mergers) {
+  const std::filesystem::path& directory = options.directory;
   StampDirectory files(directory);
   CURLEW_RETURN_IF_ERROR(files.scan_files());
   CURLEW_ASSIGN_OR_RETURN(const StreamStart start, wait_for_stream(mergers));
-  CURLEW_RETURN_IF_ERROR(check_distinct_mergers(mergers.poll_statuses(start.grid)));
+  CURLEW_RETURN_IF_ERROR(check_distinct_mergers(mergers.get_statuses(start.grid)));
   CURLEW_ASSIGN_OR_RETURN(LocalIndex local_index, LocalIndex::open_index(directory));
+  CopyCheck copy_check(options, mergers, start, local_index);
   std::map<std::array<std::uint8_t, 16>, stamp_format::ReferencePoint> boot_references;
-  const auto check_file = [&](const ListedFile& listed, std::string& current_name) -> Result<> {
+  const auto check_file = [&](ExaminedFile& examined, bool& has_failure) -> Result<> {
+    const ListedFile& listed = examined.file;
     const auto [reference, is_new] = boot_references.try_emplace(listed.header.boot_id);
     if (is_new) {
       reference->second = find_boot_reference(files, listed.header);
@@ -204,19 +301,34 @@ Result<std::vector<FileVerdict>> check_merged_files(const std::filesystem::path&
     if (!file) {
       return make_failure("it was moved during the check");
     }
-    current_name = file->get_file().name;  // The writer may have finished it since the scan.
+    examined.file = file->get_file();  // The writer may have finished it since the scan.
     CURLEW_ASSIGN_OR_RETURN(const FileExtent extent, measure_file(*file, reference->second));
+    examined.size = extent.size;
     if (!local_index.has_left_file(listed.get_id())) {
       return make_failure("curlewctl publish has not indexed it to its end");
     }
-    return check_slices({source_name, listed.get_id()}, extent, local_index, mergers, start,
-                        copy_count);
+    return copy_check.check_slices(listed.get_id(), extent, has_failure);
   };
+  std::vector<ExaminedFile> examined_files;
   std::vector<FileVerdict> verdicts;
   for (const auto& [id, listed] : files.get_files()) {
-    std::string name = listed.name;
-    const Result<> result = check_file(listed, name);
-    verdicts.push_back({name, result ? "" : result.error().message});
+    bool has_failure = false;
+    const Result<> result =
+        check_file(examined_files.emplace_back(ExaminedFile{listed}), has_failure);
+    verdicts.push_back(
+        {examined_files.back().file.name, result ? "" : result.error().message, has_failure});
+  }
+  for (std::size_t index = 0; index < verdicts.size(); ++index) {
+    FileVerdict& verdict = verdicts[index];
+    if (!verdict.obstacle.empty()) {
+      continue;
+    }
+    Result<> result = check_identity(directory, verdict.name, examined_files[index]);
+    if (result && options.deletes_files) {
+      result = remove_examined_file(directory, examined_files[index]);
+      verdict.has_failure = !result;
+    }
+    verdict.obstacle = result ? "" : result.error().message;
   }
   std::ranges::sort(verdicts, {}, &FileVerdict::name);
   return verdicts;

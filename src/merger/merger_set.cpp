@@ -4,6 +4,7 @@
 #include <libdeflate.h>
 
 #include <algorithm>
+#include <array>
 #include <set>
 #include <thread>
 
@@ -214,21 +215,43 @@ Result<std::string> MergerSet::download_data(std::int64_t slice_index,
                                              const ByteWriteFunction& write_bytes) {
   const Merger& merger = mergers_[revision.merger_index];
   const std::string name = merger.location + get_data_name(slice_index, revision.manifest.data);
-  if (!merger.is_remote) {
-    const Result<FileDescriptor> file = open_file(name, O_RDONLY);
-    return file ? read_data_file(*file, name, revision.manifest.data, write_bytes)
-                : file.error().message;
+  if (merger.is_remote) {
+    return copy_checked_data(name, revision.manifest.data,
+                             std::bind_front(&MergerSet::fetch_range, this, name), write_bytes);
   }
-  return copy_checked_data(name, revision.manifest.data,
-                           std::bind_front(&MergerSet::fetch_range, this, name), write_bytes);
+  const Result<FileDescriptor> file = open_file(name, O_RDONLY);
+  if (!file) {
+    return file.error().message;
+  }
+  const auto read_range = [&](std::uint64_t offset, std::span<std::byte> bytes) {
+    return read_exactly(*file, offset, bytes, name);
+  };
+  return copy_checked_data(name, revision.manifest.data, read_range, write_bytes);
+}
+
+Result<> MergerSet::check_data_size(std::int64_t slice_index, const StoredRevision& revision) {
+  const Merger& merger = mergers_[revision.merger_index];
+  const SliceData& data = revision.manifest.data;
+  const std::string name = merger.location + get_data_name(slice_index, data);
+  std::array<std::byte, 1> last_byte{};
+  if (merger.is_remote) {
+    return fetch_range(name, data.size - 1, last_byte);
+  }
+  CURLEW_ASSIGN_OR_RETURN(const FileDescriptor file, open_file(name, O_RDONLY));
+  return read_exactly(file, data.size - 1, last_byte, name);
 }
 
 Result<std::string> read_data_file(const FileDescriptor& file, const std::filesystem::path& path,
                                    const SliceData& data, const ByteWriteFunction& write_bytes) {
+  Result<> last_read;
   const auto read_range = [&](std::uint64_t offset, std::span<std::byte> bytes) {
-    return read_exactly(file, offset, bytes, path);
+    return last_read = read_exactly(file, offset, bytes, path);
   };
-  return copy_checked_data(path, data, read_range, write_bytes);
+  Result<std::string> problem = copy_checked_data(path, data, read_range, write_bytes);
+  if (!last_read && last_read.error().kind == ErrorKind::kFailure) {
+    return tl::unexpected(last_read.error());
+  }
+  return problem;
 }
 
 }  // namespace curlew

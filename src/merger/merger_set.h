@@ -28,6 +28,8 @@ class MergerSet {
   [[nodiscard]] std::vector<Status> poll_statuses(std::optional<SliceGrid> grid);
   /// The same, but waits for the answers.
   [[nodiscard]] std::vector<Status> fetch_statuses(std::optional<SliceGrid> grid);
+  /// Returns the latest results without a request.
+  [[nodiscard]] std::vector<Status> get_statuses(std::optional<SliceGrid> grid);
 
   [[nodiscard]] Result<StreamSettings> fetch_settings(std::size_t merger_index);
   [[nodiscard]] Result<StreamObservations> fetch_observations(std::size_t merger_index);
@@ -40,6 +42,9 @@ class MergerSet {
   [[nodiscard]] Result<std::string> download_data(std::int64_t slice_index,
                                                   const StoredRevision& revision,
                                                   const ByteWriteFunction& write_bytes);
+
+  /// Fails unless the merger serves the last byte of the revision's data.
+  [[nodiscard]] Result<> check_data_size(std::int64_t slice_index, const StoredRevision& revision);
 
  private:
   struct Merger {
@@ -54,7 +59,6 @@ class MergerSet {
 
   template <typename Record>
   [[nodiscard]] Result<Record> fetch_record(std::size_t merger_index, std::string_view file_name);
-  [[nodiscard]] std::vector<Status> get_statuses(std::optional<SliceGrid> grid);
   void set_status(Merger& merger, Result<std::optional<MergerStatus>> status);
   /// Fills `bytes` from `offset` of the file at `url`.
   [[nodiscard]] Result<> fetch_range(const std::string& url, std::uint64_t offset,
@@ -65,7 +69,8 @@ class MergerSet {
   std::unique_ptr<HttpClient> client_;  ///< Last, because its callbacks use the other members.
 };
 
-/// Passes `file` to `write_bytes`, with the results of MergerSet::download_data().
+/// Passes this merger's own `file` to `write_bytes`, and returns how it is damaged, or an empty
+/// string. A failed read is an error, because it is no evidence of damage.
 [[nodiscard]] Result<std::string> read_data_file(const FileDescriptor& file,
                                                  const std::filesystem::path& path,
                                                  const SliceData& data,

@@ -41,6 +41,11 @@ Result<FileDescriptor> write_next_file(const std::filesystem::path& path, ByteVi
   return file;
 }
 
+/// The directory with the revisions that were replaced by one that lacks some of their events.
+std::filesystem::path get_damaged_directory(std::filesystem::path manifest_path) {
+  return manifest_path.replace_extension(".damaged");
+}
+
 Result<> replace_durably(const std::filesystem::path& path, ByteView contents) {
   CURLEW_ASSIGN_OR_RETURN(const auto file, write_next_file(path, contents));
   CURLEW_RETURN_IF_ERROR(sync_descriptor(file, path));
@@ -193,7 +198,11 @@ Result<std::optional<SliceManifest>> SliceStore::read_with_data(
 
 Result<std::optional<SliceManifest>> SliceStore::read_manifest(std::int64_t slice_index) const {
   const std::filesystem::path path = directory_ / get_manifest_name(slice_index);
-  if (const auto next = read_with_data(slice_index, get_next_path(path)); next && *next) {
+  const auto next = read_with_data(slice_index, get_next_path(path));
+  if (!next && next.error().kind == ErrorKind::kFailure) {
+    return tl::unexpected(next.error());
+  }
+  if (next && *next) {
     CURLEW_RETURN_IF_ERROR(publish_manifest(slice_index, **next));
   }
   return read_with_data(slice_index, path);
@@ -212,25 +221,61 @@ Result<> SliceStore::store_revision(std::int64_t slice_index, const SliceManifes
     CURLEW_RETURN_IF_ERROR(
         rename_path(data->get_path(), directory_ / get_data_name(slice_index, manifest.data)));
   }
-  CURLEW_RETURN_IF_ERROR(write_next_file(path, encode_stream_record(manifest)));
   return publish_manifest(slice_index, manifest);
+}
+
+Result<> SliceStore::write_manifest(const std::filesystem::path& path,
+                                    const SliceManifest& manifest) const {
+  CURLEW_ASSIGN_OR_RETURN(TemporaryData file, create_temporary_data());
+  const Bytes bytes = encode_stream_record(manifest);
+  CURLEW_RETURN_IF_ERROR(file.append_bytes(std::as_bytes(std::span(bytes))));
+  CURLEW_RETURN_IF_ERROR(sync_descriptor(file.get_descriptor(), path));
+  CURLEW_RETURN_IF_ERROR(rename_path(file.get_path(), path));
+  return sync_directory(path.parent_path());
 }
 
 Result<> SliceStore::publish_manifest(std::int64_t slice_index,
                                       const SliceManifest& manifest) const {
   const std::filesystem::path path = directory_ / get_manifest_name(slice_index);
+  const auto previous = read_stream_record<SliceManifest>(path);
+  if (!previous && previous.error().kind == ErrorKind::kFailure) {
+    return tl::unexpected(previous.error());
+  }
+  const std::optional<SliceManifest> replaced = previous.value_or(std::nullopt);
+  if (replaced && !manifest.includes_events(*replaced)) {
+    CURLEW_RETURN_IF_ERROR(create_subdirectory(get_damaged_directory(path)));
+    CURLEW_RETURN_IF_ERROR(write_manifest(
+        get_damaged_directory(path) / fmt::format("{:016x}.manifest", replaced->data.id),
+        *replaced));
+  }
   // A power loss can undo the rename. The durable name before it lets read_manifest() repeat it.
-  CURLEW_ASSIGN_OR_RETURN(const auto file, open_file(get_next_path(path), O_RDONLY));
-  CURLEW_RETURN_IF_ERROR(sync_descriptor(file, get_next_path(path)));
-  CURLEW_RETURN_IF_ERROR(sync_directory(path.parent_path()));
+  CURLEW_RETURN_IF_ERROR(write_manifest(get_next_path(path), manifest));
   CURLEW_RETURN_IF_ERROR(sync_directory(directory_ / kSliceDirectoryName));
-  const auto replaced = read_stream_record<SliceManifest>(path);
   CURLEW_RETURN_IF_ERROR(rename_path(get_next_path(path), path));
   CURLEW_RETURN_IF_ERROR(sync_directory(path.parent_path()));
-  if (replaced && *replaced && (*replaced)->data.id != manifest.data.id) {
-    ::unlink((directory_ / get_data_name(slice_index, (*replaced)->data)).c_str());
-  }
+  remove_included_data(slice_index, manifest, replaced);
   return {};
+}
+
+void SliceStore::remove_included_data(std::int64_t slice_index, const SliceManifest& manifest,
+                                      const std::optional<SliceManifest>& replaced) const {
+  const auto remove_if_included = [&](const std::optional<SliceManifest>& old) {
+    const bool is_included = old && manifest.includes_events(*old);
+    if (is_included && old->data.id != manifest.data.id) {
+      ::unlink((directory_ / get_data_name(slice_index, old->data)).c_str());
+    }
+    return is_included;
+  };
+  remove_if_included(replaced);
+  const auto directory = get_damaged_directory(directory_ / get_manifest_name(slice_index));
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(directory, error), end; !error && entry != end;
+       entry.increment(error)) {
+    if (remove_if_included(read_stream_record<SliceManifest>(*entry).value_or(std::nullopt))) {
+      ::unlink(entry->path().c_str());
+    }
+  }
+  ::rmdir(directory.c_str());
 }
 
 Result<> SliceStore::remove_expired_slices(std::int64_t first_slice) const {

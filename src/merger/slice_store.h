@@ -8,6 +8,7 @@
 #include "platform/file_descriptor.h"
 
 // Invariant: a manifest gets its visible name only once it and its data would survive a power loss.
+// Apart from the retention, data is removed only once a durable revision has all of its events.
 
 namespace curlew {
 
@@ -69,7 +70,8 @@ class SliceStore {
   [[nodiscard]] Result<std::optional<SliceManifest>> read_manifest(std::int64_t slice_index) const;
 
   [[nodiscard]] Result<TemporaryData> create_temporary_data() const;
-  /// `data` is null if the manifest keeps the data of the local revision. Removes replaced data.
+  /// `data` is null if the manifest keeps the data of the local revision. Replaced data
+  /// stays on the disk until a revision includes its events.
   [[nodiscard]] Result<> store_revision(std::int64_t slice_index, const SliceManifest& manifest,
                                         const TemporaryData* data) const;
 
@@ -85,6 +87,12 @@ class SliceStore {
       std::int64_t slice_index, const std::filesystem::path& path) const;
   [[nodiscard]] Result<> publish_manifest(std::int64_t slice_index,
                                           const SliceManifest& manifest) const;
+  /// Always writes a new file, because a second fsync(2) succeeds without writing the pages for
+  /// which the first one failed.
+  [[nodiscard]] Result<> write_manifest(const std::filesystem::path& path,
+                                        const SliceManifest& manifest) const;
+  void remove_included_data(std::int64_t slice_index, const SliceManifest& manifest,
+                            const std::optional<SliceManifest>& replaced) const;
 
   std::filesystem::path directory_;
   FileDescriptor lock_;

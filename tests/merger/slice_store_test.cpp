@@ -46,16 +46,20 @@ TEST(StreamRecordTest, ReadsVersion1AndRejectsDamage) {
   check_fixture("observations-v1", StreamObservations{{{"a", {{{7, 8, 9}}, {5, 6}}}, {"b"}}});
 }
 
+MATCHER_P(IsIn, directory, "") { return arg.parent_path() == directory; }
+
 class SliceStoreTest : public testing::Test {
  protected:
   static constexpr std::int64_t kSlice = 5999;
 
   SliceStoreTest() { EXPECT_TRUE(store_.write_settings(sample_settings)); }
 
-  Result<SliceManifest> store_revision(std::uint64_t revision, std::int64_t slice = kSlice) {
+  Result<SliceManifest> store_revision(std::uint64_t revision, std::int64_t slice = kSlice,
+                                       std::vector<MergedSource> sources = {}) {
     TemporaryData data = store_.create_temporary_data().value();
     EXPECT_TRUE(data.append_bytes(std::as_bytes(std::span("events"))));
-    const SliceManifest manifest{.revision = revision, .data = data.get_data()};
+    const SliceManifest manifest{
+        .revision = revision, .data = data.get_data(), .sources = std::move(sources)};
     CURLEW_RETURN_IF_ERROR(store_.store_revision(slice, manifest, &data));
     return manifest;
   }
@@ -73,7 +77,7 @@ TEST_F(SliceStoreTest, SyncsTheDataTheManifestAndTheirNamesBeforeTheManifestIsVi
   const SliceManifest manifest = store_revision(1).value();
   EXPECT_THAT(hook.paths,
               testing::ElementsAre(get_path(fmt::format(".temporary/{:016x}", manifest.data.id)),
-                                   get_path("slices/5/5999.manifest.next"), get_path("slices/5"),
+                                   IsIn(get_path(".temporary")), get_path("slices/5"),
                                    get_path("slices"), get_path("slices/5")));
   hook.error_number = EIO;
   EXPECT_FALSE(store_revision(2));
@@ -91,6 +95,34 @@ TEST_F(SliceStoreTest, RepeatsARenameThatAPowerLossUndid) {
   EXPECT_EQ(store_.read_manifest(kSlice).value(), manifest);
   std::ofstream(path.string() + ".next") << "torn";
   EXPECT_EQ(store_.read_manifest(kSlice).value(), manifest);
+}
+
+TEST_F(SliceStoreTest, WritesAnUnpublishedManifestAgainBeforeItBecomesVisible) {
+  const SliceManifest manifest = store_revision(1).value();
+  const std::filesystem::path path = get_path(get_manifest_name(kSlice));
+  // Its pages may be clean although they are not on the disk.
+  rename(path, path.string() + ".next");
+  create_hard_link(path.string() + ".next", get_path(".unsynced"));
+  FsyncHook hook;
+  hook.error_number = EIO;
+  EXPECT_FALSE(store_.read_manifest(kSlice));
+  EXPECT_FALSE(exists(path));
+  hook.error_number = 0;
+  EXPECT_EQ(store_.read_manifest(kSlice).value(), manifest);
+  EXPECT_FALSE(equivalent(path, get_path(".unsynced")));
+}
+
+TEST_F(SliceStoreTest, KeepsReplacedDataUntilARevisionIncludesItsEvents) {
+  const SliceManifest damaged = store_revision(1, kSlice, sample_manifest.sources).value();
+  for (const std::uint64_t revision : {2, 3}) {
+    ASSERT_TRUE(store_revision(revision));
+    EXPECT_TRUE(exists(get_path(get_data_name(kSlice, damaged.data))));
+  }
+  const SliceManifest whole = store_revision(4, kSlice, sample_manifest.sources).value();
+  EXPECT_THAT(std::vector<std::filesystem::path>(
+                  std::filesystem::directory_iterator(get_path("slices/5")), {}),
+              testing::UnorderedElementsAre(get_path(get_manifest_name(kSlice)),
+                                            get_path(get_data_name(kSlice, whole.data))));
 }
 
 TEST_F(SliceStoreTest, RemovesReplacedDataAndExpiredGroups) {

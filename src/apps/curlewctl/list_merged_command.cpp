@@ -1,3 +1,5 @@
+#include <algorithm>
+
 #include "apps/curlewctl/commands.h"
 #include "apps/curlewctl/credential_options.h"
 #include "common/json.h"
@@ -7,10 +9,8 @@ namespace curlew {
 namespace {
 
 struct ListMergedArguments {
-  std::filesystem::path directory;
-  std::string source_name;
+  MergedFileOptions options;
   std::vector<std::string> merger_locations;
-  std::uint32_t copy_count = 2;
   bool ends_with_null = false;
   HttpCredentials credentials;
 };
@@ -18,11 +18,9 @@ struct ListMergedArguments {
 Result<int> list_merged_files(const ListMergedArguments& arguments, bool use_json) {
   CURLEW_ASSIGN_OR_RETURN(const auto mergers,
                           MergerSet::create(arguments.merger_locations, arguments.credentials));
-  CURLEW_ASSIGN_OR_RETURN(const auto verdicts,
-                          check_merged_files(arguments.directory, arguments.source_name, *mergers,
-                                             arguments.copy_count));
-  for (const auto& [name, obstacle] : verdicts) {
-    const std::string path = arguments.directory / name;
+  CURLEW_ASSIGN_OR_RETURN(const auto verdicts, check_merged_files(arguments.options, *mergers));
+  for (const auto& [name, obstacle, has_failure] : verdicts) {
+    const std::string path = arguments.options.directory / name;
     if (use_json) {
       fmt::print("{}", format_json({{"path", path},
                                     {"is_merged", obstacle.empty()},
@@ -33,7 +31,7 @@ Result<int> list_merged_files(const ListMergedArguments& arguments, bool use_jso
       fmt::print(stderr, "Keep {}: {}.\n", path, obstacle);
     }
   }
-  return kExitSuccess;
+  return std::ranges::any_of(verdicts, &FileVerdict::has_failure) ? kExitFailure : kExitSuccess;
 }
 
 }  // namespace
@@ -42,8 +40,11 @@ void add_list_merged_command(Command& program, const GlobalOptions& global) {
   Command command = program.add_subcommand(
       "list-merged", "Print the stamp files of this host that the live stream no longer needs");
   auto& arguments = command.make_options<ListMergedArguments>();
-  command.add_option("DIR", arguments.directory, "The published stamp directory").set_required();
-  command.add_option("--source", arguments.source_name, "Its name in the mergers' sources file")
+  command.add_option("DIR", arguments.options.directory, "The published stamp directory")
+      .set_required();
+  command
+      .add_option("--source", arguments.options.source_name,
+                  "Its name in the mergers' sources file")
       .set_value_name("NAME")
       .set_required();
   command
@@ -52,9 +53,12 @@ void add_list_merged_command(Command& program, const GlobalOptions& global) {
       .set_value_name("LOCATION")
       .take_one_value()
       .set_required();
-  command.add_option("--copies", arguments.copy_count, "How many mergers must have each event")
+  command
+      .add_option("--copies", arguments.options.copy_count, "How many mergers must have each event")
       .set_range(1, 16);
-  command.add_flag("--null", arguments.ends_with_null, "End each path with NUL, for xargs -0");
+  command.add_flag("--delete", arguments.options.deletes_files,
+                   "Delete each printed file, and never another one that has taken its name");
+  command.add_flag("--null", arguments.ends_with_null, "End each path with NUL");
   add_credential_options(command, arguments.credentials);
   command.set_action([&] { return list_merged_files(arguments, global.use_json); });
 }
