@@ -9,5 +9,5 @@
   because it then copies the log into the database. The three cases above lose nothing.
   `wal_checkpoint(TRUNCATE)` was rejected: any reader blocks it, and it copies frames that are not durable.
 - **Cost.** One write of the log, usually under 4 MiB, and one `fsync`, for each open beside another connection or after a crash.
-- **Not tried.** The pages could leave the cache between another program's recovery and the rewrite, if that program keeps the file open.
-- **Test.** `test_recovered_log_is_rewritten_before_its_first_sync` in `tests/system/test_sqlite_log.py`.
+- **Another program's recovery.** The pages can leave the cache before the rewrite. The writer then finds fewer valid frames than the index has, and commits nothing.
+- **Test.** `test_recovered_log_is_rewritten_before_its_first_sync` and `test_nothing_is_committed_behind_a_frame_that_only_the_index_has` in `tests/system/test_sqlite_log.py`.

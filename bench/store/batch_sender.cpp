@@ -121,6 +121,16 @@ bool BatchSender::is_refused() const {
   return is_majority_excluded([](const Member& member) { return needs_user(member.last_error); });
 }
 
+bool BatchSender::is_head_committed() const {
+  return !is_majority_excluded(
+      [this](const Member& member) { return member.next_index <= acknowledged_count_; });
+}
+
+bool BatchSender::needs_confirmation(const Member& member) const {
+  return members_.size() > 1 && member.next_index > acknowledged_count_ &&
+         member.confirmed_version != head_version_ && is_head_committed();
+}
+
 tl::unexpected<Error> BatchSender::join_errors() const {
   std::string message;
   for (const Member& member : members_) {
@@ -182,24 +192,34 @@ Result<> BatchSender::send_batches(Member& member, Duration& retry_delay,
   };
   begin_attempt();
   CURLEW_ASSIGN_OR_RETURN(ResultStore store, connect_to_store(member, stop_token));
-  for (bool is_first_commit = true;; is_first_commit = false) {
+  bool is_first_commit = true;
+  while (true) {
     lock.lock();
-    state_changed_.wait(lock, stop_token,
-                        [&] { return may_commit_ && member.next_index < end_index_; });
+    state_changed_.wait(lock, stop_token, [&] {
+      return needs_confirmation(member) || (may_commit_ && member.next_index < end_index_);
+    });
     if (stop_token.stop_requested()) {
       lock.unlock();  // Closing `store` can wait for the disk.
       return {};
     }
-    const std::shared_ptr<const Batch> batch = queue_[member.next_index - first_index_];
+    const bool is_confirmation = needs_confirmation(member);
+    const std::uint64_t head_version = head_version_;
+    const std::shared_ptr<const Batch> batch =
+        queue_[(is_confirmation ? acknowledged_count_.load() : member.next_index) - first_index_];
     begin_attempt();
-    CURLEW_RETURN_IF_ERROR(store.commit_batches({batch.get(), 1}, run_stores_));
+    CURLEW_RETURN_IF_ERROR(is_confirmation ? store.confirm_batch(*batch)
+                                           : store.commit_batches({batch.get(), 1}, run_stores_));
     retry_delay = {};
     lock.lock();
-    ++member.next_index;
+    if (is_confirmation) {
+      member.confirmed_version = head_version;
+    } else if (member.next_index++ == acknowledged_count_) {
+      ++head_version_;
+    }
     member.last_error.reset();
     lock.unlock();
     acknowledge_batches();
-    if (is_first_commit && options_.on_connection) {
+    if (std::exchange(is_first_commit, false) && options_.on_connection) {
       options_.on_connection();
     }
   }
@@ -228,8 +248,10 @@ Result<ResultStore> BatchSender::connect_to_store(Member& member,
 void BatchSender::acknowledge_batches() {
   const std::scoped_lock order_lock(acknowledgement_mutex_);
   std::unique_lock lock(mutex_);
-  while (!is_majority_excluded(
-      [this](const Member& member) { return member.next_index <= acknowledged_count_; })) {
+  while (!is_majority_excluded([this](const Member& member) {
+    return member.next_index <= acknowledged_count_ ||
+           (members_.size() > 1 && member.confirmed_version != head_version_);
+  })) {
     const std::shared_ptr<const Batch> batch = queue_[acknowledged_count_ - first_index_];
     lock.unlock();
     if (options_.on_acknowledgement) {
@@ -237,6 +259,7 @@ void BatchSender::acknowledge_batches() {
     }
     lock.lock();
     ++acknowledged_count_;
+    ++head_version_;
   }
   release_batches();
 }

@@ -13,7 +13,9 @@
 
 namespace curlew {
 
-/// Acknowledges batches in order, each once a majority of distinct stores has committed it.
+/// Acknowledges batches in order, each once a majority of distinct stores has had it at one
+/// instant. A store can lose a batch unnoticed, so each of them confirms it after the latest commit
+/// of it.
 ///
 /// Each store has a thread that commits one batch at a time and retries after an error, so a slow
 /// store delays no other. A store that has failed resumes at the first unacknowledged batch, and
@@ -57,16 +59,20 @@ class BatchSender {
     StoreState state = StoreState::kOpening;
     /// The store has committed every unacknowledged batch before this one.
     std::uint32_t next_index = 0;
+    /// The value of `head_version_` at the start of the latest successful confirmation.
+    std::uint64_t confirmed_version = 0;
     /// The value of `attempt_count_` at the start of the latest connection or commit.
     std::uint64_t attempt_index = 0;
     std::optional<Error> last_error;
     std::uint64_t last_error_attempt = 0;
   };
 
-  // The caller of these five holds `mutex_`.
+  // The caller of these seven holds `mutex_`.
   std::size_t count_members(const std::function<bool(const Member&)>& predicate) const;
   bool is_majority_excluded(const std::function<bool(const Member&)>& is_excluded) const;
   bool is_refused() const;
+  bool is_head_committed() const;
+  bool needs_confirmation(const Member& member) const;
   tl::unexpected<Error> join_errors() const;
   void release_batches();
 
@@ -88,6 +94,8 @@ class BatchSender {
   std::deque<std::shared_ptr<const Batch>> queue_;
   std::uint32_t first_index_ = 0;
   std::uint32_t end_index_ = 0;
+  /// Rises with each commit of the head, the first unacknowledged batch, and with each new head.
+  std::uint64_t head_version_ = 1;
   std::uint64_t attempt_count_ = 0;
   std::atomic<std::uint32_t> acknowledged_count_ = 0;
   std::vector<std::jthread> threads_;

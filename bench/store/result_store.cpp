@@ -98,16 +98,6 @@ ResultStore::ResultStore(const StoreLocation& location)
 
 Result<ResultStore> ResultStore::open_store(const StoreLocation& location, StoreAccess access,
                                             const std::stop_token& stop_token) {
-  if (std::error_code error; access == StoreAccess::kWrite && !location.is_remote() &&
-                             std::filesystem::exists(location.get_name(), error)) {
-    CURLEW_ASSIGN_OR_RETURN(ResultStore reader, open_store(location, StoreAccess::kRead));
-    if (Result<> integrity = reader.check_integrity(); !integrity) {
-      if (integrity.error().kind == ErrorKind::kBadInput) {
-        integrity.error().message += "; keep the file, and deliver to a new store";
-      }
-      return tl::unexpected(integrity.error());
-    }
-  }
   ResultStore store(location);
   if (const Result<> outcome = store.connect_to_database(location, access, stop_token); !outcome) {
     return tl::unexpected(store.add_name_to_error(outcome.error()));
@@ -122,7 +112,9 @@ Result<> ResultStore::connect_to_database(const StoreLocation& location, StoreAc
     CURLEW_RETURN_IF_ERROR(prepare_schema(*connection_, dialect_));
     layout_ = StoreLayout::kCurrent;
   } else {
-    CURLEW_ASSIGN_OR_RETURN(layout_, detect_layout(*connection_, dialect_));
+    const Result<StoreLayout> layout = detect_layout(*connection_, dialect_);
+    CURLEW_RETURN_IF_ERROR(layout ? Result<>{} : connection_->check_log());
+    CURLEW_ASSIGN_OR_RETURN(layout_, layout);
   }
   if (layout_ != StoreLayout::kCurrent) {
     return {};
@@ -170,6 +162,19 @@ Result<> ResultStore::commit_batches(std::span<const Batch> batches, const RunSt
     if (results->at(index++).empty()) {
       CURLEW_RETURN_IF_ERROR(commit_another_copy(batch));
     }
+  }
+  return {};
+}
+
+Result<> ResultStore::confirm_batch(const Batch& batch) {
+  const BatchKey& key = batch.key;
+  CURLEW_ASSIGN_OR_RETURN(
+      const std::vector<SqlRow> rows,
+      run_query("SELECT 1 FROM curlew_batches WHERE run_id = $1 AND shard = $2 AND start_id = $3"
+                " AND sequence = $4 AND checksum = $5",
+                {key.run_id, key.shard_index, key.start_id, key.sequence, batch.checksum}));
+  if (rows.empty()) {
+    return make_failure("{}: it has lost {}", name_, describe_batch(key));
   }
   return {};
 }
@@ -366,15 +371,12 @@ Result<RunStores> ResultStore::read_largest_store_set() {
 }
 
 Result<> ResultStore::check_integrity() {
-  if (dialect_ != SqlDialect::kSqlite) {
-    return {};
-  }
-  CURLEW_ASSIGN_OR_RETURN(const std::vector<SqlRow> rows, run_query("PRAGMA integrity_check(1)"));
-  if (rows.at(0).at(0) != "ok") {
-    return make_input_error("{}: the file is damaged, which can hide batches: {}", name_,
-                            rows[0][0]);
-  }
-  return {};
+  return connection_->check_integrity().map_error(
+      std::bind_front(&ResultStore::add_name_to_error, this));
+}
+
+Result<> ResultStore::check_log() {
+  return connection_->check_log().map_error(std::bind_front(&ResultStore::add_name_to_error, this));
 }
 
 }  // namespace curlew

@@ -56,6 +56,9 @@ class ResultStore {
   /// different intact contents under the same key are an input error.
   [[nodiscard]] Result<> commit_batches(std::span<const Batch> batches, const RunStores& stores);
 
+  /// Fails unless the store still has `batch`, which this connection has committed.
+  [[nodiscard]] Result<> confirm_batch(const Batch& batch);
+
   /// Returns std::nullopt if the copy is absent or fails its checksum. Reads of consecutive batches
   /// share a query.
   [[nodiscard]] Result<std::optional<Batch>> read_batch(const BatchReference& reference);
@@ -79,6 +82,8 @@ class ResultStore {
 
   /// Fails if a SQLite file's structure is damaged, so that the lists may omit batches.
   [[nodiscard]] Result<> check_integrity();
+  /// The part of that check which concerns the write-ahead log. It is free if there is none.
+  [[nodiscard]] Result<> check_log();
 
   [[nodiscard]] const std::string& get_name() const { return name_; }
 

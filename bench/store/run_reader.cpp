@@ -252,7 +252,11 @@ Result<StoredRuns> attempt_read(const StoreLocations& locations, const RunSelect
   const bool is_self_evident =
       !selection.run_ids.empty() &&
       std::ranges::all_of(*runs, [](auto& run) { return is_complete(run.score.storage); });
-  return StoredRuns{std::move(*runs), is_self_evident ? Result<>{} : completeness};
+  const bool is_replicated =
+      !delivery.start_id.empty() &&
+      stores.has_majority({selection.run_ids.front(), delivery.shard_index, delivery.start_id},
+                          delivery.acknowledged_count);
+  return StoredRuns{std::move(*runs), is_self_evident ? Result<>{} : completeness, is_replicated};
 }
 
 }  // namespace

@@ -28,6 +28,8 @@ struct StoredRuns {
   std::vector<ScoredRun> runs;
   /// Fails if a store that was not read may have a later run, or a batch that a run lacks.
   Result<> completeness;
+  /// A majority of the stores has every batch that the ShardDelivery counts as acknowledged.
+  bool is_delivery_replicated = false;
 };
 
 /// Merges and scores the intact batches of the selected runs, from the union of the stores, and

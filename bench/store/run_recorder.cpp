@@ -117,8 +117,8 @@ class ShardRecorder final : public RunRecorder {
     do {
       stored = read_runs(locations_, {.run_ids = {get_run_id()}}, delivery);
     } while (!(stored && stored->completeness) && wait_before_retry(deadline));
-    close_outbox(!stored || !stored->completeness || unacknowledged_count > 0 ||
-                 !stored->runs[0].score.storage.lost_batches.empty());
+    close_outbox(!stored || !stored->completeness || !stored->is_delivery_replicated ||
+                 unacknowledged_count > 0 || !stored->runs[0].score.storage.lost_batches.empty());
     if (!stored) {
       return make_failure("run {} cannot be scored: {}", get_run_id(), stored.error().message);
     }

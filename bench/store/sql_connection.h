@@ -36,6 +36,11 @@ class SqlConnection {
   /// writes are durable; after an error they may or may not exist. Requires StoreAccess::kWrite.
   [[nodiscard]] virtual Result<std::vector<std::vector<SqlRow>>> commit_transaction(
       std::span<const SqlStatement> statements) = 0;
+
+  /// Fails if the storage is damaged, so that a query may omit rows. Reads a whole SQLite file.
+  [[nodiscard]] virtual Result<> check_integrity() { return {}; }
+  /// The part of that check which concerns a SQLite file's write-ahead log.
+  [[nodiscard]] virtual Result<> check_log() { return {}; }
 };
 
 }  // namespace curlew

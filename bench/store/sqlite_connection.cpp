@@ -12,6 +12,9 @@
 #include <mutex>
 #include <optional>
 
+#include "bench/store/sqlite_check.h"
+#include "bench/store/sqlite_log.h"
+
 namespace curlew {
 namespace {
 
@@ -77,16 +80,16 @@ std::optional<std::string> format_read_only_uri(const std::filesystem::path& rea
   if (is_writable || (state.has_log && state.has_log_index)) {
     return std::nullopt;
   }
-  std::string uri = "file:";
-  for (const unsigned char character : real_path.string()) {
-    uri += fmt::format("%{:02X}", character);
-  }
   // A writer would have both files. "immutable" would ignore the commits in a log.
-  return uri + (state.has_log ? "?vfs=unix-none" : "?immutable=1");
+  return format_sqlite_uri(real_path) + (state.has_log ? "?vfs=unix-none" : "?immutable=1");
 }
 
 /// Without this, SQLite reads nothing from a file that is shorter than its header says.
 constexpr const char* kPermitTruncatedFile = "PRAGMA writable_schema = ON";
+
+/// In WAL mode EXTRA equals FULL, which synchronizes the log before a commit returns. Where WAL is
+/// unavailable, SQLite keeps its rollback journal without an error, and that needs EXTRA.
+constexpr const char* kRequireDurableCommits = "PRAGMA synchronous = EXTRA";
 
 /// Writes each byte of `path` again, and synchronizes it. Returns false with `errno` set.
 bool rewrite_file(const char* path) {
@@ -140,6 +143,7 @@ void install_allocating_mmap() {
                               reinterpret_cast<sqlite3_syscall_ptr>(map_allocated_range));
 }
 
+/// Invariant: a connection writes or checkpoints only a file that has passed its check.
 class SqliteConnection final : public SqlConnection {
  public:
   // The "./" prefix makes ":memory:" and "file:..." ordinary file names. A reader also asks for
@@ -149,19 +153,10 @@ class SqliteConnection final : public SqlConnection {
             ("." / path).string(),
             SQLite::OPEN_READWRITE | (access == StoreAccess::kWrite ? SQLite::OPEN_CREATE : 0),
             kBusyTimeoutMilliseconds),
-        is_writable_reader_(access == StoreAccess::kRead) {
-    if (access == StoreAccess::kRead) {
-      database_.exec(kPermitTruncatedFile);
-    }
-    // In WAL mode EXTRA equals FULL, which synchronizes the log before a commit returns. Where WAL
-    // is unavailable, SQLite keeps its rollback journal without an error, and that needs EXTRA.
-    database_.exec("PRAGMA synchronous = EXTRA");
-    if (access == StoreAccess::kWrite) {
-      database_.exec("PRAGMA journal_mode = WAL");
-      database_.exec("PRAGMA schema_version");  // Opens the log of a new database.
-      rewrite_log();
-      sqlite3_wal_hook(database_.getHandle(), checkpoint_whole_log, nullptr);
-    }
+        is_writer_(access == StoreAccess::kWrite),
+        is_unchecked_(true) {
+    sqlite3_db_config(database_.getHandle(), SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1, nullptr);
+    database_.exec(kPermitTruncatedFile);
   }
 
   /// The exclusive mode keeps the log's index in memory.
@@ -172,20 +167,45 @@ class SqliteConnection final : public SqlConnection {
   }
 
   /// The last connection copies the log into the database, which is atomic only if the log is
-  /// durable. If the rewrite's fsync fails, so does SQLite's, and it then keeps the log.
+  /// durable.
   ~SqliteConnection() override {
     try {
-      if (is_writable_reader_) {
-        rewrite_log("PRAGMA busy_timeout = 0; PRAGMA locking_mode = EXCLUSIVE; BEGIN IMMEDIATE");
+      if (is_unchecked_ && has_sqlite_log(get_path())) {
+        database_.exec(kRequireDurableCommits);
+        database_.exec("PRAGMA busy_timeout = 0; PRAGMA locking_mode = EXCLUSIVE");
+        database_.exec("BEGIN IMMEDIATE; ROLLBACK");
+        std::ignore = check_integrity().and_then([this] { return permit_checkpoints(); });
+      } else if (is_unchecked_) {
+        std::ignore = permit_checkpoints();
       }
     } catch (const SQLite::Exception&) {
       // SQLITE_BUSY means that this connection is not the last.
     }
   }
 
+  Result<> start_writing() {
+    if (Result<> integrity = check_integrity(); !integrity) {
+      if (integrity.error().kind == ErrorKind::kBadInput) {
+        integrity.error().message += "; keep the file, and deliver to a new store";
+      }
+      return integrity;
+    }
+    CURLEW_RETURN_IF_ERROR(check_name());
+    database_.exec("PRAGMA writable_schema = OFF");
+    database_.exec(kRequireDurableCommits);
+    database_.exec("PRAGMA journal_mode = WAL");
+    database_.exec("PRAGMA schema_version");  // Opens the log of a new database.
+    sqlite3_wal_hook(database_.getHandle(), checkpoint_whole_log, nullptr);
+    return permit_checkpoints();
+  }
+
+  Result<> check_integrity() override { return check_sqlite_file(*this, get_path()); }
+
   Result<std::vector<SqlRow>> run_query(const SqlStatement& statement) override {
     try {
-      return fetch_rows(statement);
+      std::vector<SqlRow> rows = fetch_rows(statement);
+      CURLEW_RETURN_IF_ERROR(is_writer_ ? check_name() : Result<>{});
+      return rows;
     } catch (const SQLite::Exception& exception) {
       return convert_exception(exception);
     }
@@ -196,6 +216,10 @@ class SqliteConnection final : public SqlConnection {
     std::vector<std::vector<SqlRow>> results;
     try {
       database_.exec("BEGIN IMMEDIATE");
+      if (Result<> name = check_name(); !name) {
+        database_.exec("ROLLBACK");  // The log now belongs to the file that has the name.
+        return tl::unexpected(name.error());
+      }
       for (const SqlStatement& statement : statements) {
         results.push_back(fetch_rows(statement));
       }
@@ -204,16 +228,38 @@ class SqliteConnection final : public SqlConnection {
       database_.tryExec("ROLLBACK");
       return convert_exception(exception);
     }
-    // In WAL mode, SQLite goes on committing to a file that no longer has a name.
+    CURLEW_RETURN_IF_ERROR(check_name());
+    return results;
+  }
+
+ private:
+  [[nodiscard]] std::filesystem::path get_path() const {
+    return sqlite3_db_filename(database_.getHandle(), "main");
+  }
+
+  /// In WAL mode, SQLite goes on using a file that no longer has a name.
+  Result<> check_name() {
     int has_moved = 0;
     sqlite3_file_control(database_.getHandle(), "main", SQLITE_FCNTL_HAS_MOVED, &has_moved);
     if (has_moved != 0) {
       return make_failure("the file was deleted or replaced while it was open");
     }
-    return results;
+    return {};
   }
 
- private:
+  /// Returns the number of frames that the "-shm" file counts. Requires the write lock.
+  std::uint32_t read_indexed_frame_count() {
+    // https://sqlite.org/walformat.html
+    constexpr int kIndexRegionSize = 32768;
+    constexpr std::size_t kFrameCountWordIndex = 4;
+    sqlite3_file* file = nullptr;
+    sqlite3_file_control(database_.getHandle(), "main", SQLITE_FCNTL_FILE_POINTER, &file);
+    volatile void* region = nullptr;
+    file->pMethods->xShmMap(file, 0, kIndexRegionSize, 0, &region);
+    return region == nullptr ? 0
+                             : static_cast<volatile std::uint32_t*>(region)[kFrameCountWordIndex];
+  }
+
   std::vector<SqlRow> fetch_rows(const SqlStatement& statement) {
     SQLite::Statement query(database_, statement.text);
     for (int index = 0; const SqlParameter& parameter : statement.parameters) {
@@ -232,23 +278,35 @@ class SqliteConnection final : public SqlConnection {
   /// Linux marks the pages of a failed fsync as clean, and SQLite's recovery accepts their frames
   /// from the page cache. On the disk, the log would end before them and before every later commit.
   /// Only the first connection recovers, so one rewrite covers the lifetime of this connection.
-  void rewrite_log(const char* lock_statement = "BEGIN IMMEDIATE") {
-    const char* path = sqlite3_filename_wal(sqlite3_db_filename(database_.getHandle(), "main"));
-    std::error_code error;
-    if (std::filesystem::is_empty(path, error) || error == std::errc::no_such_file_or_directory) {
-      return;
+  Result<> rewrite_log() {
+    const std::filesystem::path path = get_sqlite_log_path(get_path());
+    if (!rewrite_file(path.c_str())) {
+      return make_errno_failure("cannot rewrite the write-ahead log");
     }
-    database_.exec(lock_statement);
-    if (!rewrite_file(path)) {
-      throw SQLite::Exception(
-          "cannot rewrite the write-ahead log: " + std::generic_category().message(errno),
-          SQLITE_IOERR);
+    // The pages may have left the cache since another process has recovered them.
+    CURLEW_ASSIGN_OR_RETURN(const LogSummary summary, summarize_log(path));
+    if (const std::uint32_t count = read_indexed_frame_count(); summary.valid_frame_count < count) {
+      return make_failure("{} has only {} valid frames of {}; close the programs that use the file",
+                          path.string(), summary.valid_frame_count, count);
     }
-    database_.exec("ROLLBACK");
+    return {};
+  }
+
+  Result<> permit_checkpoints() {
+    if (has_sqlite_log(get_path())) {
+      database_.exec("BEGIN IMMEDIATE");
+      const Result<> outcome = rewrite_log();
+      database_.exec("ROLLBACK");
+      CURLEW_RETURN_IF_ERROR(outcome);
+    }
+    sqlite3_db_config(database_.getHandle(), SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 0, nullptr);
+    is_unchecked_ = false;
+    return {};
   }
 
   SQLite::Database database_;
-  bool is_writable_reader_ = false;
+  bool is_writer_ = false;
+  bool is_unchecked_ = false;  ///< It can write, but does not checkpoint when it closes.
 };
 
 /// A reader without write permission may be unable to take a lock, so that a writer can change the
@@ -277,6 +335,9 @@ class SqliteReader final : public SqlConnection {
     return make_failure("another process wrote the file during each of {} reads; try again",
                         kMaxReadAttemptCount);
   }
+
+  Result<> check_integrity() override { return check_sqlite_file(*this, real_path_); }
+  Result<> check_log() override { return check_sqlite_log(*this, real_path_); }
 
  private:
   Result<std::vector<SqlRow>> attempt_query(const SqlStatement& statement) {
@@ -324,7 +385,9 @@ Result<std::unique_ptr<SqlConnection>> connect_to_sqlite(const std::filesystem::
     return std::make_unique<SqliteReader>(error ? path : real_path);
   }
   try {
-    return std::make_unique<SqliteConnection>(path, access);
+    auto connection = std::make_unique<SqliteConnection>(path, access);
+    CURLEW_RETURN_IF_ERROR(connection->start_writing());
+    return connection;
   } catch (const SQLite::Exception& exception) {
     return convert_exception(exception);
   }

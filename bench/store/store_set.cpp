@@ -107,11 +107,15 @@ void StoreSet::open_members(const Options& options) {
 Result<> StoreSet::list_starts(Member& member, const std::vector<std::string>& run_ids) {
   std::vector<std::optional<std::string>> filters(run_ids.begin(), run_ids.end());
   filters.resize(std::max<std::size_t>(filters.size(), 1));
+  const Result<> log_check = member.reader->check_log();
   for (const std::optional<std::string>& run_id : filters) {
-    CURLEW_ASSIGN_OR_RETURN(auto starts, member.reader->list_starts(run_id));
-    member.starts.merge(starts);
+    auto starts = member.reader->list_starts(run_id);
+    if (!starts) {
+      return log_check ? tl::unexpected(starts.error()) : log_check;
+    }
+    member.starts.merge(*starts);
   }
-  if (auto stores = member.reader->read_largest_store_set()) {
+  if (auto stores = log_check.and_then([&] { return member.reader->read_largest_store_set(); })) {
     member.recorded_stores = std::move(*stores);
   } else {
     member.read_error = stores.error();  // The batches remain readable.
@@ -265,6 +269,17 @@ std::size_t StoreSet::count_finished_shards(const std::string& run_id) {
     }
   }
   return shard_indexes.size();
+}
+
+bool StoreSet::has_majority(const BatchKey& header_key, std::uint32_t batch_count) {
+  std::size_t store_count = 0;
+  for (Member& member : members_) {
+    if (std::optional<ResultStore>& store = member.writer ? member.writer : member.reader) {
+      auto starts = store->list_starts(header_key.run_id);
+      store_count += starts && (*starts)[header_key].batch_count >= batch_count ? 1 : 0;
+    }
+  }
+  return store_count >= get_majority(members_.size());
 }
 
 bool StoreSet::is_repairable(const Member& member) {

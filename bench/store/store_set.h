@@ -53,6 +53,9 @@ class StoreSet {
 
   [[nodiscard]] std::size_t count_finished_shards(const std::string& run_id);
 
+  /// Returns whether a majority of the stores now lists `batch_count` batches of that start.
+  [[nodiscard]] bool has_majority(const BatchKey& header_key, std::uint32_t batch_count);
+
   /// Copies to each store the batches that only others list, and calls flush_repairs().
   void repair_stores();
 

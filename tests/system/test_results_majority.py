@@ -61,6 +61,34 @@ def test_commits_need_two_stores_and_the_others_catch_up_during_the_run(
     assert not list(tmp_path.glob("curlew-outbox-*"))
 
 
+@pytest.mark.parametrize("fault", ["emptied", "replaced"])
+def test_commit_that_a_store_has_lost_acknowledges_nothing(tmp_path: Path, fault: str) -> None:
+    options = [f"--results={name}.db" for name in "abc"]
+    record_run(tmp_path, "earlier", *options)
+    with contextlib.ExitStack() as stack:
+        a, b, c = (
+            stack.enter_context(contextlib.closing(sqlite3.connect(tmp_path / f"{name}.db")))
+            for name in "abc"
+        )
+        recording = stack.enter_context(start_recording(tmp_path, "run", *options))
+        recording.wait_for_acknowledgements()
+        b.execute("BEGIN IMMEDIATE")
+        c.execute("BEGIN IMMEDIATE")
+        recording.submit_batches(5)
+        wait_until(lambda: len(read_sqlite_batches(tmp_path / "a.db")) == 62 + 6, "the commits")
+        if fault == "emptied":
+            a.executescript("DELETE FROM curlew_batches WHERE run_id = 'run'; BEGIN IMMEDIATE")
+        else:
+            for path in tmp_path.glob("a.db*"):
+                path.unlink()
+            (tmp_path / "a.db").mkdir()
+        b.rollback()
+        wait_until(lambda: len(read_sqlite_batches(tmp_path / "b.db")) == 62 + 6, "the commits")
+        assert len(recording.get_acknowledgements()) == 1
+        c.rollback()
+        recording.wait_for_acknowledgements()
+
+
 @pytest.mark.parametrize("disk", ["old", "empty"])
 def test_store_that_lost_batches_hides_none_while_their_other_copy_is_down(
     cluster: Cluster, tmp_path: Path, disk: str

@@ -1,4 +1,4 @@
-"""After a failed fsync, SQLite's pages may be only in the page cache until they are rewritten."""
+"""A write-ahead log is used only if it is durable, whole, and that of its file."""
 
 import contextlib
 import os
@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 from namespaces import requires_mount_namespace
 from programs import run_program
-from recorded_runs import SYNTHETIC_BENCH, record_run, start_recording
+from recorded_runs import SYNTHETIC_BENCH, record_run, run_bench, show_run, start_recording
 
 BEGIN_READ = "BEGIN; SELECT count(*) FROM sqlite_master"
 # Exceeds the 1000 frames that start a checkpoint.
@@ -48,6 +48,91 @@ def test_recovered_log_is_rewritten_before_its_first_sync(
     earlier_calls, _ = trace_path.read_text().split("sync(", 1)
     sizes = re.findall(r"write(?:64)?\(.* = (\d+)$", earlier_calls, re.MULTILINE)
     assert sum(map(int, sizes)) >= log_size
+
+
+STORE_COMMANDS = [
+    ("curlew-bench", "results", "list"),
+    ("curlew-bench", "results", "repair"),
+    ("curlew-bench", "results", "deliver", "curlew-results.db", "--results=backup.db"),
+    (SYNTHETIC_BENCH, "--run-id", "later"),
+]
+
+
+def check_commands_fail_and_change_nothing(directory: Path, expected_message: str) -> None:
+    paths = [directory / "curlew-results.db", directory / "curlew-results.db-wal"]
+    contents = [path.read_bytes() for path in paths]
+    for command in STORE_COMMANDS:
+        result = run_program(*command, cwd=directory, input="\n" * 60)
+        assert [path.read_bytes() for path in paths] == contents, command
+        assert result.returncode != 0 and expected_message in result.stderr, result.stderr
+
+
+@pytest.mark.parametrize("is_store_new", [False, True])
+@pytest.mark.parametrize("is_bench_running", [False, True])
+def test_log_of_a_replaced_file_is_never_copied_into_the_new_one(
+    tmp_path: Path, is_bench_running: bool, is_store_new: bool
+) -> None:
+    """The log of a new store has every page, so that the structure seems intact."""
+    scores = [record_run(tmp_path, f"old{index}", "--results=restored.db") for index in range(3)]
+    if not is_store_new:
+        record_run(tmp_path, "earlier")
+    path, contents = tmp_path / "curlew-results.db", (tmp_path / "restored.db").read_bytes()
+    with start_recording(tmp_path, "run") as recording:
+        recording.submit_batches(5)
+        recording.wait_for_acknowledgements()
+        if not is_bench_running:
+            recording.kill_bench()
+        (tmp_path / "restored.db").replace(path)
+        if is_bench_running:
+            recording.submit_batches(1)
+            recording.wait_for_log_text("replaced while it was open")
+        check_commands_fail_and_change_nothing(tmp_path, "the log of a replaced file")
+        recording.kill_bench()
+    assert path.read_bytes() == contents
+    for suffix in ("-wal", "-shm"):
+        Path(f"{path}{suffix}").unlink()
+    assert [show_run(tmp_path, f"old{index}") for index in range(3)] == scores
+
+
+def leave_log(directory: Path) -> Path:
+    record_run(directory, "earlier")
+    with start_recording(directory, "run") as recording:
+        recording.submit_batches(10)
+        recording.wait_for_acknowledgements()
+        recording.kill_bench()
+    return directory / "curlew-results.db-wal"
+
+
+def flip_bit(path: Path, offset: int) -> None:
+    contents = bytearray(path.read_bytes())
+    contents[offset] ^= 1
+    with path.open("r+b") as file:
+        file.write(contents)
+
+
+@pytest.mark.parametrize("offset", [0, 9, 17, 32 + 5, 32 + 9, 32 + 17, 200, 30_000])
+def test_damage_before_later_commits_of_the_log_is_reported(tmp_path: Path, offset: int) -> None:
+    flip_bit(leave_log(tmp_path), offset)
+    check_commands_fail_and_change_nothing(tmp_path, "commits follow the bad frame")
+
+
+@pytest.mark.parametrize("frame_index", [-1, -2])
+def test_torn_last_transaction_is_no_damage(tmp_path: Path, frame_index: int) -> None:
+    log_path = leave_log(tmp_path)
+    flip_bit(log_path, frame_index * (24 + 4096) + 100)
+    run_bench(tmp_path, "results", "repair")
+    assert not log_path.exists()
+
+
+def test_nothing_is_committed_behind_a_frame_that_only_the_index_has(tmp_path: Path) -> None:
+    """The last frame's pages have left the cache after a failed fsync."""
+    log_path = leave_log(tmp_path)
+    with contextlib.closing(sqlite3.connect(tmp_path / "curlew-results.db")) as reader:
+        reader.executescript(BEGIN_READ)
+        flip_bit(log_path, -4096 - 1)
+        with start_recording(tmp_path, "later") as recording:
+            recording.wait_for_log_text("valid frames")
+            assert not recording.get_acknowledgements()
 
 
 def test_store_checkpoints_the_whole_log_or_nothing(tmp_path: Path) -> None:
