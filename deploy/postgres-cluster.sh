@@ -62,36 +62,69 @@ derive_password() {
   password=$(printf 'curlew %s' "$secret" | sha256sum | cut -c1-64)
 }
 
+# The next three functions run as the servers' user, in a store's directory.
+
 # Each server signs its own certificate. Channel binding lets the password authenticate it.
 create_data_directory() {
-  rm -rf data.new
-  "${as_owner[@]}" "$programs/initdb" -D data.new --username=postgres --encoding=UTF8 --locale=C \
-    --data-checksums --no-sync --auth=reject &&
-    "${as_owner[@]}" openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes \
-      -subj /CN=curlew -days 36500 -keyout data.new/server.key -out data.new/server.crt &&
-    printf '%s\n' "CREATE ROLE curlew LOGIN PASSWORD '$password'" "CREATE DATABASE curlew OWNER curlew" |
-    "${as_owner[@]}" "$programs/postgres" --single -D data.new --exit_on_error=on --fsync=off \
-      --log_min_error_statement=panic postgres &&
-    printf '%s\n' "local all postgres trust" "hostssl curlew curlew all scram-sha-256" >data.new/pg_hba.conf &&
-    "${as_owner[@]}" "$programs/initdb" --sync-only -D data.new && mv data.new data && sync . ..
+  [[ ! -e data ]] || return 0
+  exec >>postgresql.log 2>&1
+  "$programs/initdb" -D data.new --username=postgres --encoding=UTF8 --locale=C --data-checksums \
+    --no-sync --auth=reject
+  openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=curlew \
+    -days 36500 -keyout data.new/server.key -out data.new/server.crt
+  printf '%s\n' "CREATE ROLE curlew LOGIN PASSWORD '$password'" "CREATE DATABASE curlew OWNER curlew" |
+    "$programs/postgres" --single -D data.new --exit_on_error=on --fsync=off \
+      --log_min_error_statement=panic postgres
+  printf '%s\n' "local all postgres trust" "hostssl curlew curlew all scram-sha-256" >data.new/pg_hba.conf
+  "$programs/initdb" --sync-only -D data.new
+  mv data.new data
+  sync . ..
+}
+
+start_server() {
+  exec >>postgresql.log 2>&1
+  # After a restart, another process can have the ID in these files. A server that was started
+  # without this script's lock is recognized by its working directory.
+  if [[ ! /proc/$(head -n 1 data/postmaster.pid 2>/dev/null)/cwd -ef data ]]; then
+    rm -f data/postmaster.pid data/.s.PGSQL.*.lock
+  fi
+  # The command line overrides every configuration file.
+  exec "$programs/postgres" -D data -h "$host" -p "$port" -k . --ssl=on --fsync=on \
+    --full_page_writes=on --max_connections=1000 --jit=off --dynamic_shared_memory_type=mmap
+}
+
+print_last_error() {
+  tail -n 20 postgresql.log | grep -oE '(FATAL|PANIC|error|could not bind).*' | tail -n 1
+}
+
+# Replaces this shell by one that runs the function $1 as the servers' user. That user can make any
+# name in the directory a link, so root follows none. Every process of a server inherits the lock.
+exec_in_store() {
+  cd "$store_directory" || exit
+  exec "${as_owner[@]}" flock --no-fork --nonblock . "$BASH" -eu -o pipefail \
+    <<<"$(declare -p programs password host port && declare -f "$1"); $1 </dev/null"
+}
+
+prepare_store_directory() {
+  mkdir -p "$store_directory" &&
+    { ((EUID != 0)) || chown nobody:nogroup "$store_directory/."; } &&
+    flock --verbose --nonblock "$store_directory" rm -rf "$store_directory/data.new" >/dev/null
 }
 
 run_store() {
-  local store_directory=$directory/store$1 host=${addresses[$1]%:*} reported_line='' line
+  local store_directory=$directory/store$1 host=${addresses[$1]%:*} port=${addresses[$1]#*:}
+  local reported_line='' line
   # On its own machine, a host name often resolves to a loopback address.
   [[ $host =~ ^[0-9.]+$ || $host == localhost ]] || host='*'
   trap 'jobs -p | xargs -r kill -INT; wait; exit 0' INT TERM HUP
   while true; do
-    mkdir -p "$store_directory" && cd "$store_directory"
-    ((EUID != 0)) || chown nobody:nogroup .
-    if [[ -e data ]] || create_data_directory >>postgresql.log 2>&1; then
-      # The command line overrides every configuration file.
-      "${as_owner[@]}" "$programs/postgres" -D data -h "$host" -p "${addresses[$1]#*:}" -k . --ssl=on \
-        --fsync=on --full_page_writes=on --max_connections=1000 --jit=off \
-        --dynamic_shared_memory_type=mmap >>postgresql.log 2>&1 &
-      wait $! || true
+    if line=$(prepare_store_directory 2>&1); then
+      if (exec_in_store create_data_directory); then
+        exec_in_store start_server &
+        wait $! || true
+      fi
+      line=$(exec_in_store print_last_error) || true
     fi
-    line=$(tail -n 20 postgresql.log | grep -oE '(FATAL|PANIC|error|could not bind).*' | tail -n 1) || true
     [[ $line == "$reported_line" ]] || echo "store$1 exited; restarting it. $line" >&2
     reported_line=$line
     sleep 1

@@ -172,6 +172,45 @@ def test_one_command_starts_restarts_and_stops_three_servers(tmp_path: Path) -> 
         assert not list(cluster.directory.glob("store?/data/postmaster.pid"))
 
 
+def test_store_without_its_disk_stays_down_and_changes_no_other_file() -> None:
+    with create_cluster() as cluster:
+        working_directory = cluster.directory / "home"
+        (working_directory / "data.new").mkdir(parents=True)
+        (cluster.directory / "store2").symlink_to(cluster.directory / "unmounted/store")
+        log_path = cluster.directory / "script.log"
+        with (
+            log_path.open("w") as log,
+            start_program(
+                *(SCRIPT, "start", *cluster.script_options, "--node-index=2"),
+                cwd=working_directory,
+                stderr=log,
+            ),
+        ):
+            wait_until(lambda: "mkdir" in log_path.read_text(), "the error")
+            wait_until(
+                lambda: (
+                    "store2 exited" in log_path.read_text()
+                    or working_directory.stat().st_uid != os.geteuid()
+                ),
+                "the end of the attempt",
+            )
+        assert working_directory.stat().st_uid == os.geteuid()
+        assert list(working_directory.rglob("*")) == [working_directory / "data.new"]
+
+
+def test_server_starts_although_a_sibling_has_its_previous_process_id() -> None:
+    with create_cluster() as cluster:
+        cluster.resume_nodes()
+        cluster.kill_node(0)
+        lock_text = (cluster.get_data_directory(1) / "postmaster.pid").read_text()
+        data_directory = cluster.get_data_directory(0)
+        for name in ("postmaster.pid", f".s.PGSQL.{cluster.ports[0]}.lock"):
+            (data_directory / name).write_text(lock_text)
+            os.chown(data_directory / name, data_directory.stat().st_uid, -1)
+        cluster.resume_nodes()
+        assert run_query(cluster.urls[0], "SELECT 1") == [("1",)]
+
+
 @pytest.mark.parametrize(
     ("arguments", "expected_message"),
     [
