@@ -212,5 +212,6 @@ class StreamCluster(contextlib.ExitStack):
             *("list-merged", self.directory / "hosts" / host, "--source", host),
             *(*self.list_merger_options(), *arguments),
         )
-        assert result.returncode == 0, result.stderr
+        is_merger_starting = result.returncode == 1 and "status does not exist" in result.stderr
+        assert result.returncode == 0 or is_merger_starting, result.stderr
         return [Path(line) for line in result.stdout.splitlines()]

@@ -106,7 +106,8 @@ class DirectoryStream(contextlib.ExitStack):
         result = self.run_command(
             "list-merged", "a", "--source=a", *self.merger_options, *arguments
         )
-        assert result.returncode == 0, result.stderr
+        is_merger_starting = result.returncode == 1 and "status does not exist" in result.stderr
+        assert result.returncode == 0 or is_merger_starting, result.stderr
         return result.stdout.splitlines()
 
 
