@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "bench/score/score_format.h"
+#include "bench/sim/scenario_scaling.h"
 #include "bench/simulate/scenario_description.h"
 #include "bench/simulate/simulation.h"
 #include "bench/simulate/worker_pool.h"
@@ -69,20 +70,6 @@ std::vector<Outcome> simulate_scenarios(const std::vector<Result<ChangedScenario
 
 }  // namespace
 
-sim::Scenario limit_host_count(sim::Scenario scenario, std::size_t host_count) {
-  const auto count_empty_sites = [](const sim::Scenario& fleet) {
-    return std::ranges::count(fleet.sites, 0, &sim::Site::host_count);
-  };
-  // Steps of 5% keep the loop short if one site is tiny.
-  for (; host_count < scenario.get_host_count(); host_count += 1 + host_count / 20) {
-    if (sim::Scenario scaled = sim::scale_scenario(scenario, host_count);
-        count_empty_sites(scaled) == count_empty_sites(scenario)) {
-      return scaled;
-    }
-  }
-  return scenario;
-}
-
 Result<Advice> compute_advice(const Deployment& deployment, const AdvisorOptions& options) {
   CURLEW_RETURN_IF_ERROR(apply_changes(deployment, {}));
   Advice advice;
@@ -97,7 +84,7 @@ Result<Advice> compute_advice(const Deployment& deployment, const AdvisorOptions
   }
   Deployment short_deployment = deployment;
   short_deployment.scenario =
-      shorten_warmup(limit_host_count(deployment.scenario, kSearchHostCount));
+      shorten_warmup(sim::limit_host_count(deployment.scenario, kSearchHostCount));
   // Scaling can make host ranges overlap, and so make their route changes invalid.
   if (!apply_changes(short_deployment, {})) {
     short_deployment = deployment;

@@ -33,9 +33,6 @@ struct AdvisorOptions {
   std::function<void(const std::string& message)> report_progress;
 };
 
-/// Scales a fleet down to `host_count` hosts, or to the next count at which each site keeps one.
-[[nodiscard]] sim::Scenario limit_host_count(sim::Scenario scenario, std::size_t host_count);
-
 /// Ranks the changes by short simulations of `deployment`, and confirms the best set by full ones.
 [[nodiscard]] Result<Advice> compute_advice(const Deployment& deployment,
                                             const AdvisorOptions& options);

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cmath>
 #include <set>
-#include <utility>
 
 namespace curlew::sim {
 
@@ -132,73 +131,6 @@ Random Scenario::make_event_stream(const Event& event) const {
     return other.effect.index() == kind_index;
   });
   return {get_world_seed(), RandomStream::kEvent, kind_index, earlier_count};
-}
-
-Scenario scale_scenario(Scenario scenario, std::size_t host_count) {
-  const std::size_t original_count = scenario.get_host_count();
-  // Sites and ranges scale by their boundaries, so a range that covers a site still covers it.
-  const auto scale_boundary = [&](std::size_t boundary) {
-    return (boundary * host_count + original_count / 2) / original_count;
-  };
-  std::size_t site_start = 0;
-  for (Site& site : scenario.sites) {
-    const std::size_t site_end = site_start + site.host_count;
-    const std::size_t total_count = site.host_count + site.background_host_count;
-    site.host_count = scale_boundary(site_end) - scale_boundary(site_start);
-    site.background_host_count = total_count - std::min(total_count, site.host_count);
-    site_start = site_end;
-  }
-  for (Event& event : scenario.events) {
-    if (event.hosts) {
-      const std::size_t first = std::min(scale_boundary(event.hosts->first), host_count - 1);
-      event.hosts = {first, std::max(scale_boundary(event.hosts->last + 1), first + 1) - 1};
-    }
-  }
-  return scenario;
-}
-
-Scenario scale_duration(Scenario scenario, Duration scored_duration) {
-  const double factor =
-      to_seconds(scored_duration) / to_seconds(scenario.duration - scenario.warmup);
-  const auto scale_length = [&](Duration length) {
-    return length == Duration::zero()
-               ? length
-               : std::max(round_to_duration(factor * to_nanoseconds(length)), Duration{1});
-  };
-  const auto scale_time = [&](ScenarioTime time) {
-    return std::min(time, scenario.warmup) +
-           scale_length(std::max(time - scenario.warmup, Duration::zero()));
-  };
-  for (Event& event : scenario.events) {
-    if (event.has_kind<LeapSecond>()) {
-      // The leap second must still end the month.
-      const ScenarioTime time = std::chrono::floor<std::chrono::seconds>(scale_time(event.at));
-      scenario.start_time += std::exchange(event.at, time) - time;
-      continue;
-    }
-    if (event.every && event.at < scenario.warmup) {
-      continue;
-    }
-    if (event.duration) {
-      const Duration length = scale_time(event.at + *event.duration) - scale_time(event.at);
-      // A short downtime would otherwise become shorter than the start of a process.
-      constexpr Duration kMinDowntime = std::chrono::seconds{5};
-      event.duration =
-          std::max(length, event.requires_duration() ? std::min(*event.duration, kMinDowntime)
-                                                     : Duration{1});
-    }
-    if (auto* congestion = std::get_if<Congestion>(&event.effect);
-        congestion != nullptr && event.at >= scenario.warmup) {
-      congestion->fill = scale_length(congestion->get_fill_time());
-      congestion->drain = scale_length(congestion->get_drain_time());
-    }
-    event.at = scale_time(event.at);
-    if (event.every) {
-      event.every = scale_length(*event.every);
-    }
-  }
-  scenario.duration = scenario.warmup + scored_duration;
-  return scenario;
 }
 
 Scenario declare_min_delays(Scenario scenario, double share) {

@@ -202,14 +202,6 @@ struct Scenario {
 inline constexpr std::size_t kMaxHostCount = 1'000'000;
 inline constexpr Duration kMaxDeclaredDelay = std::chrono::seconds{1};
 
-/// Scales site sizes and event host ranges to `host_count` hosts, from 1 to kMaxHostCount. A range
-/// keeps at least one host. Hosts that are left out become background hosts.
-[[nodiscard]] Scenario scale_scenario(Scenario scenario, std::size_t host_count);
-
-/// Scales the time after the warmup to `scored_duration`, and with it the starts, lengths and ramps
-/// of the events. Rates stay the same, and so does a repeated event that starts in the warmup.
-[[nodiscard]] Scenario scale_duration(Scenario scenario, Duration scored_duration);
-
 /// Gives each link without a min_delay one of `share` x its delay, and every server the fine root
 /// distance.
 [[nodiscard]] Scenario declare_min_delays(Scenario scenario, double share);

@@ -139,7 +139,7 @@ def measure_publisher(directory: Path, is_large: bool) -> None:
 
 def measure_searches(directory: Path, is_large: bool) -> None:
     scenario = get_scenario_path("realistic/ecmp-packet")
-    count = 64 if is_large else 2
+    count = 64 if is_large else 3
     for name, *arguments in (
         (f"swarm, {count} scenarios", "swarm", "--count", count, "--seed=61"),
         (f"tune, {count} trials", "tune", scenario, "--steps=2", "--trials", count),

@@ -10,15 +10,20 @@
 namespace curlew {
 
 /// Adds --route-floors and --quiet-margin, the command-line forms of the configuration's keys.
-inline void add_route_floors_options(Command& command, RouteFloors& floors) {
+/// Sets `*is_given`, unless it is null, if the command line has --route-floors.
+inline void add_route_floors_options(Command& command, RouteFloors& floors,
+                                     bool* is_given = nullptr) {
   command.add_parsed_flag(
       "--route-floors",
-      [&floors](const std::string& text) -> Result<> {
+      [&floors, is_given](const std::string& text) -> Result<> {
         const auto* const name = std::ranges::find(kRouteFloorsNames, text);
         if (name == kRouteFloorsNames.end()) {
           return make_input_error("expected true, false or quiet_direction, got \"{}\"", text);
         }
         floors.mode = static_cast<RouteFloorsMode>(name - kRouteFloorsNames.begin());
+        if (is_given != nullptr) {
+          *is_given = true;
+        }
         return {};
       },
       "Set route_floors = true, or select the other bound with --route-floors=quiet_direction");

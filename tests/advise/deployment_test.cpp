@@ -5,6 +5,7 @@
 #include "bench/advise/advisor.h"
 #include "bench/sim/relay_fleet.h"
 #include "bench/sim/scenario_file.h"
+#include "bench/sim/scenario_scaling.h"
 
 namespace curlew::advise {
 namespace {
@@ -75,7 +76,7 @@ TEST(DeploymentTest, RelaysMeetTheDetourOfTheirHosts) {
 }
 
 TEST(DeploymentTest, ScalingKeepsASmallSite) {
-  const sim::Scenario scenario = limit_host_count(make_deployment().scenario, 24);
+  const sim::Scenario scenario = sim::limit_host_count(make_deployment().scenario, 24);
   EXPECT_EQ(scenario.sites[1].host_count, 1U);
   EXPECT_LT(scenario.get_host_count(), 60U);
 }

@@ -4,6 +4,7 @@
 
 #include "bench/sim/host_counter.h"
 #include "bench/sim/probe_schedule.h"
+#include "bench/sim/scenario_scaling.h"
 #include "support/test_scenario.h"
 
 namespace curlew::sim {

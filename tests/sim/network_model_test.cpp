@@ -5,6 +5,7 @@
 
 #include "bench/sim/liar_counter.h"
 #include "bench/sim/network_path.h"
+#include "bench/sim/scenario_scaling.h"
 #include "bench/sim/server_model.h"
 #include "bench/sim/server_queue.h"
 #include "support/test_scenario.h"

@@ -6,6 +6,7 @@
 #include "bench/sim/liar_counter.h"
 #include "bench/sim/network_path.h"
 #include "bench/sim/scenario_file.h"
+#include "bench/sim/scenario_scaling.h"
 #include "bench/sim/server_model.h"
 
 namespace curlew::sim {

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "bench/sim/scenario_scaling.h"
 #include "support/test_scenario.h"
 
 namespace curlew::sim {

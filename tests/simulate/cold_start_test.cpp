@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "bench/sim/scenario_file.h"
+#include "bench/sim/scenario_scaling.h"
 #include "bench/simulate/simulation.h"
 
 namespace curlew {

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "bench/sim/scenario_file.h"
+#include "bench/sim/scenario_scaling.h"
 #include "bench/simulate/simulation.h"
 #include "support/test_scenario.h"
 

@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "bench/sim/scenario_scaling.h"
 #include "support/test_scenario.h"
 
 namespace curlew {

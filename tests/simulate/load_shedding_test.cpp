@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "bench/score/score_format.h"
+#include "bench/sim/scenario_scaling.h"
 #include "bench/simulate/simulation.h"
 #include "support/test_scenario.h"
 

@@ -4,6 +4,7 @@
 
 #include "bench/score/score_format.h"
 #include "bench/sim/host_counter.h"
+#include "bench/sim/scenario_scaling.h"
 #include "host/calibration_store.h"
 #include "support/open_bug.h"
 #include "support/test_scenario.h"

@@ -5,6 +5,7 @@
 #include "bench/score/score_format.h"
 #include "bench/sim/delay_recording.h"
 #include "bench/sim/scenario_file.h"
+#include "bench/sim/scenario_scaling.h"
 #include "bench/simulate/simulation.h"
 #include "bench/simulate/warmup_plan.h"
 #include "bench/swarm/scenario_generator.h"

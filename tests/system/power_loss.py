@@ -21,7 +21,7 @@ from programs import SOURCE_DIRECTORY, run_program, start_program
 from recorded_runs import SELECT_BATCHES, BatchRow, parse_acknowledgements, read_sqlite_batches
 
 # Short runs commit many batches a second, and open the store often.
-BENCH_ARGUMENTS = ("simulate", SOURCE_DIRECTORY / "scenarios" / "demo.toml", "--hosts", 3)
+BENCH_ARGUMENTS = ("simulate", SOURCE_DIRECTORY / "scenarios" / "demo.toml", "--hosts", 5)
 SQLITE_NAME = "results.db"
 
 

@@ -139,6 +139,7 @@ def test_bad_scenario_exits_with_2_and_records_nothing(example_path: Path, tmp_p
     "arguments",
     [
         ("simulate", STORM_PATH, "--hosts", 0),
+        ("simulate", STORM_PATH, "--hosts", 6),
         ("simulate", STORM_PATH, "--hosts", 1_000_001),
         ("simulate", STORM_PATH, "--seed", -1),
         ("simulate", STORM_PATH, "--threads", 0),
@@ -151,6 +152,16 @@ def test_bad_option_exits_with_2(arguments: tuple[object, ...], tmp_path: Path) 
     result = run_bench(tmp_path, *arguments)
     assert result.returncode == 2
     assert str(arguments[-2]) in result.stderr
+
+
+def test_route_floors_option_overrides_the_scenario(example_path: Path, tmp_path: Path) -> None:
+    expected = run_bench(
+        tmp_path, "trace", example_path, "--host", 0, "--route-floors=false"
+    ).stdout
+    example_path.write_text("route_floors = true\n" + example_path.read_text())
+    arguments = ("trace", example_path, "--host", 0)
+    assert run_bench(tmp_path, *arguments).stdout != expected
+    assert run_bench(tmp_path, *arguments, "--route-floors=false").stdout == expected
 
 
 def test_replay_of_trace_matches_ground_truth(example_path: Path, tmp_path: Path) -> None:

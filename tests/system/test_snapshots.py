@@ -16,7 +16,7 @@ def run_simulation(
 ) -> tuple[Any, str]:
     """Runs with the default cache in `home`, and returns the score and standard error."""
     environment = {"PATH": os.environ["PATH"], "HOME": str(home), **variables}
-    arguments = ("simulate", SCENARIO_PATH, "--hosts=1", "--json", *arguments)
+    arguments = ("simulate", SCENARIO_PATH, "--hosts=7", "--json", *arguments)
     result = run_program(program, *arguments, cwd=home, env=environment)
     assert result.stdout, result.stderr
     score = json.loads(result.stdout)

@@ -4,6 +4,7 @@
 #include "bench/apps/curlew-bench/run_options.h"
 #include "bench/console/progress_display.h"
 #include "bench/sim/scenario_file.h"
+#include "bench/sim/scenario_scaling.h"
 #include "common/text.h"
 #include "common/toml_reader.h"
 #include "platform/output_file.h"
@@ -39,7 +40,7 @@ Result<advise::Deployment> load_deployment(const ScenarioOptions& options) {
   CURLEW_ASSIGN_OR_RETURN(deployment.scenario,
                           apply_scenario_options(deployment.scenario, options));
   if (!options.host_count) {
-    deployment.scenario = advise::limit_host_count(deployment.scenario, kMaxAdvisedHostCount);
+    deployment.scenario = sim::limit_host_count(deployment.scenario, kMaxAdvisedHostCount);
   }
   return deployment;
 }

@@ -6,6 +6,7 @@
 #include "bench/apps/curlew-bench/run_options.h"
 #include "bench/compare/comparison.h"
 #include "bench/score/score_format.h"
+#include "bench/sim/scenario_scaling.h"
 
 namespace curlew {
 namespace {
@@ -30,8 +31,8 @@ std::string format_scores_json(const std::vector<Score>& scores) {
 
 Result<int> run_compare_command(CompareOptions options) {
   CURLEW_ASSIGN_OR_RETURN(sim::Scenario scenario, load_selected_scenario(options.scenario));
-  if (!options.scenario.host_count && scenario.get_host_count() > kMaxDefaultHostCount) {
-    scenario = sim::scale_scenario(scenario, kMaxDefaultHostCount);
+  if (!options.scenario.host_count) {
+    scenario = sim::limit_host_count(scenario, kMaxDefaultHostCount);
   }
   options.comparison.recorder = options.results.recorder;
   CURLEW_ASSIGN_OR_RETURN(const auto scores, run_comparison(scenario, options.comparison));

@@ -3,6 +3,7 @@
 #include "bench/apps/curlew-bench/run_selection.h"
 #include "bench/score/score_format.h"
 #include "bench/sim/scenario_file.h"
+#include "bench/sim/scenario_scaling.h"
 #include "bench/sim/scenario_schema.h"
 #include "common/duration_text.h"
 #include "daemon/route_floors_options.h"
@@ -17,7 +18,7 @@ void add_scenario_options(Command& command, ScenarioOptions& options) {
                      "Scale the time after the warmup, with its events, to this length");
   command.add_option("--seed", options.seed, "Use this seed instead of the scenario's");
   add_declare_option(command, options.declared_share);
-  add_route_floors_options(command, options.route_floors);
+  add_route_floors_options(command, options.route_floors, &options.has_route_floors);
 }
 
 void add_declare_option(Command& command, std::optional<double>& declared_share) {
@@ -59,13 +60,25 @@ Result<sim::Scenario> apply_scenario_options(sim::Scenario scenario,
                               format_duration(min_duration), format_duration(max_duration),
                               format_duration(*duration));
     }
-    scenario = sim::scale_duration(scenario, *duration);
+    sim::Scenario scaled = sim::scale_duration(scenario, *duration);
+    if (const Result<> result = sim::check_scaled_duration(scenario, scaled); !result) {
+      return make_input_error("--duration {}: {}", format_duration(*duration),
+                              result.error().message);
+    }
+    scenario = std::move(scaled);
   }
-  if (options.route_floors.is_enabled()) {
+  if (options.has_route_floors) {
     scenario.route_floors = options.route_floors;
   }
   if (options.declared_share) {
     scenario = sim::declare_min_delays(scenario, *options.declared_share);
+  }
+  if (const auto group_count = static_cast<std::int64_t>(sim::count_host_groups(scenario));
+      options.host_count.value_or(group_count) < group_count) {
+    return make_input_error(
+        "--hosts must be at least {}, so that each site and each combination of events keeps a "
+        "host, got {}",
+        group_count, *options.host_count);
   }
   return options.host_count ? sim::scale_scenario(scenario, *options.host_count) : scenario;
 }

@@ -19,6 +19,7 @@ struct ScenarioOptions {
   std::optional<double> declared_share;
   std::optional<Duration> scored_duration;
   RouteFloors route_floors;
+  bool has_route_floors = false;
 };
 
 struct ResultOptions {
