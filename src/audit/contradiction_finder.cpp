@@ -5,14 +5,14 @@
 #include <utility>
 
 #include "client/segment_builder.h"
+#include "common/duration_text.h"
 #include "history/bound_refiner.h"
+#include "history/wide_proof.h"
+#include "host/jump_guard.h"
 
 namespace curlew {
 namespace {
 
-/// How long an error may exceed the bound while a fresh quorum still agrees with it. See
-/// journal/fleet-audit.md.
-constexpr Duration kDetectionDelay = std::chrono::seconds{30};
 /// Returns whether `period` is near enough to the end of a month to hold a leap second.
 bool may_hold_leap_second(const Period& period) {
   constexpr Duration kMargin = std::chrono::seconds{2};
@@ -21,6 +21,25 @@ bool may_hold_leap_second(const Period& period) {
     return date.year() / date.month();
   };
   return get_month(period.begin - kMargin) != get_month(period.end + kMargin);
+}
+
+/// Returns the duration between `prefix` and `suffix`, if `alarm` has such a message. No release
+/// records the size of a refused jump elsewhere.
+std::optional<Duration> parse_refused_jump(const Alarm& alarm, std::string_view prefix,
+                                           std::string_view suffix = "") {
+  std::string_view text = alarm.message;
+  if (!text.starts_with(prefix) || !text.substr(prefix.size()).ends_with(suffix)) {
+    return std::nullopt;
+  }
+  text = text.substr(prefix.size(), text.size() - prefix.size() - suffix.size());
+  const Result<Duration> jump = parse_duration(text);
+  return jump ? std::optional{*jump} : std::nullopt;
+}
+
+/// Returns the estimate of `segment` at any `counter`.
+UnixTime extrapolate_segment(const Segment& segment, CounterTicks counter) {
+  const auto ticks = static_cast<std::int64_t>(counter - segment.start_counter);
+  return add_to_time(segment.target_time_ns, static_cast<double>(ticks) * get_ns_per_tick(segment));
 }
 
 }  // namespace
@@ -51,7 +70,8 @@ void ContradictionFinder::restore_trackers(const HistoryBlock& block, BlockTrans
 }
 
 void ContradictionFinder::finish_history() {
-  close_open_steps();
+  commit_unanswered_steps(false);
+  mark_stepped_periods();
   for (const LegacyCheckpoint& checkpoint : checkpoints_) {
     for (const auto& [cause, period] : checkpoint.contradicted_periods) {
       cause == FailureCause::kFalseDeclarations ? add_period_and_holdover(period, cause)
@@ -61,7 +81,7 @@ void ContradictionFinder::finish_history() {
       mark_false_declarations(declaration_tracker_.apply_disproof(disproof));
     }
   }
-  // A backup that an earlier release restored can follow the disproof of its declarations.
+  // A disproof also applies to the uses that follow it.
   for (const DeclarationDisproof& disproof : declaration_tracker_.get_disproofs()) {
     mark_false_declarations(declaration_tracker_.apply_disproof(disproof));
   }
@@ -78,8 +98,11 @@ void ContradictionFinder::finish_history() {
 }
 
 HostEvidence ContradictionFinder::make_evidence() const {
-  HostEvidence evidence{closed_steps_, tenure_tracker_.get_tenures(),
+  HostEvidence evidence{steps_.get_steps(), tenure_tracker_.get_tenures(),
                         declaration_tracker_.get_disproofs(), declaration_tracker_.get_uses()};
+  for (ServerStep& step : evidence.steps) {
+    tenure_tracker_.remove_rejected_votes(step);
+  }
   std::erase_if(evidence.uses, std::mem_fn(&RecordedUse::is_disproved));
   evidence.relay_tags = relay_tracker_.get_own_tags();
   evidence.contradicted_periods =
@@ -88,32 +111,32 @@ HostEvidence ContradictionFinder::make_evidence() const {
   return evidence;
 }
 
-void ContradictionFinder::push_step(OpenStep open_step, UnixTime previous_end) {
-  open_step.step.doubted_period = {kAllTime.begin, previous_end};
-  open_steps_.push_back(std::move(open_step));
+void ContradictionFinder::add_step(ServerStep step, StepLog& log) {
+  tenure_tracker_.describe_step(step);
+  log.add_step(std::move(step));
   // The deleted step may be the one that this step undoes.
   if (std::ranges::any_of(checkpoints_, &LegacyCheckpoint::has_open_step)) {
-    close_open_steps();
+    log.end_pairing();
   }
 }
 
-void ContradictionFinder::close_open_steps() {
-  for (OpenStep& open_step : std::exchange(open_steps_, {})) {
-    ServerStep& step = closed_steps_.emplace_back(std::move(open_step.step));
-    periods_by_cause_[FailureCause::kServerStep].add_period(step.doubted_period);
-    // Another host may have followed the servers until just before this one noticed.
-    step.doubted_period = step.doubted_period.extend_over(step.interval);
+void ContradictionFinder::commit_unanswered_steps(bool is_superseded) {
+  steps_.append_steps(std::exchange(unanswered_steps_, {}), !is_superseded);
+}
+
+void ContradictionFinder::mark_stepped_periods() {
+  const std::vector<ServerStep>& steps = steps_.get_steps();
+  for (std::size_t index = 0; index < steps.size(); ++index) {
+    if (const std::optional<std::size_t> partner_index = steps[index].partner_index;
+        partner_index < index) {
+      periods_by_cause_[FailureCause::kServerStep].add_period(
+          {partner_index ? steps[*partner_index].next_time : kAllTime.begin,
+           steps[index].previous_end});
+    }
   }
 }
 
 void ContradictionFinder::update_run(const HistoryBlock& block, BlockTransition transition) {
-  if (const CounterIdentity& identity = block.counter_identity;
-      !is_same_text(identity.machine_id, machine_id_)) {
-    if (identity.boot_id != run_key_.boot_id) {
-      close_open_steps();
-    }
-    machine_id_ = identity.machine_id;
-  }
   // The blocks that complete the comparison have expired.
   if (transition == BlockTransition::kOmission && !has_contradiction_alarm_) {
     contradicted_segment_.reset();
@@ -121,18 +144,25 @@ void ContradictionFinder::update_run(const HistoryBlock& block, BlockTransition 
   tenure_tracker_.start_block(block);
   counter_change_tracker_.start_block(block, last_answering_segment_);
   if (transition >= BlockTransition::kCounterRestart) {
+    commit_unanswered_steps(false);
+    if (!counter_change_tracker_.has_interval()) {
+      steps_.end_pairing();
+    }
     run_key_ = block.get_run_key();
     discontinuity_counter_.reset();
     if (last_answering_segment_.span_ticks != 0) {
       last_run_unconfirmed_period_ = get_unconfirmed_period();
     }
-    last_answering_segment_ = last_fresh_segment_ = {};
+    last_answering_segment_ = last_fresh_segment_ = last_limited_segment_ = {};
+    reference_proof_.reset();
+    refusal_counter_.reset();
+    withheld_time_.reset();
+    previous_boot_end_ = last_span_end_;
     boot_counter_ =
         !block.spans.empty() ? std::optional{block.spans.front().begin_counter} : std::nullopt;
     was_behind_served_time_ = false;
     contradicted_segment_.reset();
     last_fresh_time_.reset();
-
     max_fresh_ticks_ = 0;
   }
 }
@@ -147,24 +177,12 @@ void ContradictionFinder::add_block(const HistoryBlock& block, const Segment& la
   restore_trackers(block, transition);
   const Period block_period = dater_.visit_records(
       block, [this](const ServedSpan& span) { add_span(span); },
-      [this](const AlarmRecord& record) {
-        if (record.alarm.is_active && record.alarm.kind == AlarmKind::kContradiction) {
-          mark_contradiction(FailureCause::kFaultModel);
-          has_contradiction_alarm_ = true;
-          contradicted_segment_ = contradicted_segment_.value_or(last_fresh_segment_);
-        } else if (record.alarm.kind == AlarmKind::kBehindServedTime) {
-          was_behind_served_time_ = true;
-        } else if (record.alarm.is_active &&
-                   record.alarm.kind == AlarmKind::kCounterDiscontinuity) {
-          mark_contradiction(FailureCause::kCounterDiscontinuity);
-          discontinuity_counter_ = record.counter;
-        }
-      });
+      [&](const AlarmRecord& record) { add_alarm(record, block); });
   // A run without an estimate gave no answer, and the system clock must not extend a use.
   const Period period = dater_.has_estimate() || !last_answer_period_
                             ? holdover_tracker_.include_recovered_answers(block_period)
                             : Period{last_answer_period_->end, last_answer_period_->end};
-  tenure_tracker_.add_period(period);
+  tenure_tracker_.finish_block(block, transition, period, dater_);
   relay_tracker_.add_block(block, period);
   std::ranges::copy(declaration_tracker_.add_block(block, transition, period),
                     std::back_inserter(false_declaration_periods_));
@@ -214,38 +232,138 @@ PeriodSet ContradictionFinder::list_unrefined_periods() const {
   return periods;
 }
 
-[[gnu::always_inline]] inline void ContradictionFinder::add_span(const ServedSpan& span) {
-  const UnixTime end_time = dater_.estimate_time(span.end_counter);
-  if (const Segment& segment = span.segment; segment.span_ticks != 0) {
-    holdover_tracker_.add_span(span, dater_);
-    // A daemon that restarted without a calibration, or reacquired at once, raised no alarm here.
-    if (are_answers_disjoint(last_answering_segment_, segment, span.begin_counter)) {
-      mark_contradiction(FailureCause::kFaultModel);
-    }
-    check_time_steps(segment);
-    if (last_answering_segment_.span_ticks == 0 && check_step_across_counter_change(segment)) {
-      boot_counter_.reset();
-    }
-    if (boot_counter_) [[unlikely]] {
-      check_step_across_reboot(segment);
-    }
-    if (segment.fresh_ticks != 0) {
-      static constexpr Segment kNoSegment;
-      tenure_tracker_.add_fresh_segment(last_fresh_time_ ? last_fresh_segment_ : kNoSegment,
-                                        segment);
-    }
-    tenure_tracker_.mark_answer();
-    last_answering_segment_ = segment;
-    has_contradiction_alarm_ = false;
-    last_answer_period_ = {dater_.estimate_time(segment.start_counter), end_time};
-    first_answer_time_ = first_answer_time_.value_or(last_answer_period_->begin);
-    if (segment.fresh_ticks != 0 || !last_fresh_time_) {
-      last_fresh_segment_ = segment;
-      last_fresh_time_ = last_answer_period_->begin;
-      max_fresh_ticks_ = std::max(max_fresh_ticks_, segment.fresh_ticks);
-    }
+void ContradictionFinder::add_alarm(const AlarmRecord& record, const HistoryBlock& block) {
+  const Alarm& alarm = record.alarm;
+  was_behind_served_time_ |= alarm.kind == AlarmKind::kBehindServedTime;
+  if (!alarm.is_active) {
+    return;
   }
-  last_span_end_ = end_time;
+  if (alarm.kind == AlarmKind::kContradiction) {
+    mark_contradiction(FailureCause::kFaultModel);
+    has_contradiction_alarm_ = true;
+    contradicted_segment_ = contradicted_segment_.value_or(last_fresh_segment_);
+  } else if (alarm.kind == AlarmKind::kCounterDiscontinuity) {
+    mark_contradiction(FailureCause::kCounterDiscontinuity);
+    discontinuity_counter_ = record.counter;
+  } else if (const auto jump = parse_refused_jump(alarm, "refused a forward jump of ")) {
+    add_refused_jump(record.counter, *jump);
+  } else if (const auto wait =
+                 parse_refused_jump(alarm, "the servers are ", " behind the saved ceiling");
+             wait && boot_counter_ && unanswered_steps_.get_steps().empty()) {
+    // The ceiling leads the last save, which can follow the last record, or is the system time.
+    const UnixTime latest_ceiling =
+        std::max(previous_boot_end_ + 2 * kCeilingLead, block.system_time);
+    const UnixTime latest_time =
+        add_to_time(latest_ceiling.time_since_epoch().count(), -to_nanoseconds(*wait));
+    check_step_across_reboot(latest_time.time_since_epoch().count(), 0, unanswered_steps_);
+  }
+}
+
+[[gnu::always_inline]] inline void ContradictionFinder::add_span(const ServedSpan& span) {
+  if (span.has_answers()) [[likely]] {
+    add_answer(span);
+  } else if (has_limits(span.segment)) {
+    add_wide_span(span);
+  } else if (!withheld_time_) {
+    withheld_time_ = dater_.estimate_time(span.begin_counter);
+  }
+  last_span_end_ = dater_.estimate_time(span.end_counter);
+  last_end_counter_ = span.end_counter;
+}
+
+[[gnu::always_inline]] inline void ContradictionFinder::add_answer(const ServedSpan& span) {
+  const Segment& segment = span.segment;
+  holdover_tracker_.add_span(span, dater_);
+  // A daemon that restarted without a calibration, or reacquired at once, raised no alarm here.
+  if (are_answers_disjoint(last_answering_segment_, segment, span.begin_counter) ||
+      (reference_proof_ &&
+       are_proofs_disjoint(last_limited_segment_, segment, span.begin_counter))) {
+    mark_contradiction(FailureCause::kFaultModel);
+  }
+  if (reference_proof_) [[unlikely]] {
+    check_wide_step(segment);
+    reference_proof_.reset();
+  }
+  const std::size_t step_count = steps_.get_steps().size();
+  check_time_steps(segment);
+  if (last_answering_segment_.span_ticks == 0) [[unlikely]] {
+    check_step_across_runs(segment, steps_);
+    counter_change_tracker_.end_interval();
+    boot_counter_.reset();
+  }
+  if (!unanswered_steps_.get_steps().empty()) [[unlikely]] {
+    commit_unanswered_steps(steps_.get_steps().size() != step_count);
+  }
+  if (segment.fresh_ticks != 0) {
+    static constexpr Segment kNoSegment;
+    tenure_tracker_.add_fresh_segment(last_fresh_time_ ? last_fresh_segment_ : kNoSegment, segment);
+  }
+  const bool is_first_answer = has_contradiction_alarm_ || last_fresh_segment_.span_ticks == 0;
+  last_answering_segment_ = last_limited_segment_ = segment;
+  has_contradiction_alarm_ = false;
+  withheld_time_.reset();
+  last_answer_period_ = {dater_.estimate_time(segment.start_counter),
+                         dater_.estimate_time(span.end_counter)};
+  first_answer_time_ = first_answer_time_.value_or(last_answer_period_->begin);
+  if (segment.fresh_ticks != 0 || !last_fresh_time_ || is_first_answer) {
+    last_fresh_segment_ = segment;
+    max_fresh_ticks_ = std::max(max_fresh_ticks_, segment.fresh_ticks);
+    mark_quorum(segment);
+  }
+}
+
+void ContradictionFinder::add_wide_span(const ServedSpan& span) {
+  const Segment proof = make_proof(span.segment);
+  if (are_proofs_disjoint(last_limited_segment_, span.segment, span.begin_counter)) {
+    mark_contradiction(FailureCause::kFaultModel);
+  }
+  if (last_answering_segment_.span_ticks == 0 && unanswered_steps_.get_steps().empty()) {
+    check_step_across_runs(proof, unanswered_steps_);
+  }
+  check_wide_step(proof);
+  last_limited_segment_ = span.segment;
+  // A wide interval does not show whether its quorum is fresh, and confirms no narrower one.
+  if (!last_fresh_time_) {
+    tenure_tracker_.end_stable_period(kAllTime.end);
+    mark_quorum(proof);
+  }
+}
+
+void ContradictionFinder::add_refused_jump(CounterTicks counter, Duration jump) {
+  // JumpGuard permits this drift since the last answer.
+  constexpr double kPermittedDrift = 500e-6;
+  const Segment& answer = last_answering_segment_;
+  if (answer.span_ticks == 0 || counter <= answer.start_counter) {
+    return;
+  }
+  Segment proof = answer;
+  proof.start_counter = counter;
+  const double change_ns =
+      get_elapsed_ns(answer, proof) * (1 + kPermittedDrift) + to_nanoseconds(jump);
+  proof.target_time_ns = add_to_time(answer.target_time_ns, change_ns).time_since_epoch().count();
+  proof.earliest_ns = proof.target_time_ns - kMaxBoundNs;
+  proof.latest_ns = proof.target_time_ns + kMaxBoundNs;
+  refusal_counter_ = counter;
+  check_wide_step(proof);
+}
+
+void ContradictionFinder::check_wide_step(const Segment& proof) {
+  const Segment reference = reference_proof_.value_or(last_answering_segment_);
+  if (reference.span_ticks != 0 && proof.start_counter <= reference.start_counter) {
+    return;
+  }
+  if (reference.span_ticks != 0) {
+    check_interval({reference, get_elapsed_ns(reference, proof)}, proof, false, unanswered_steps_);
+  }
+  reference_proof_ = replaces_reference(reference, proof) ? proof : reference;
+}
+
+[[gnu::always_inline]] inline void ContradictionFinder::mark_quorum(const Segment& proof) {
+  last_fresh_time_ = add_to_time(proof.target_time_ns, 0);
+  // The step that ends a series of contradictions is measured from the quorum before it.
+  if (!contradicted_segment_ || contradicted_segment_->span_ticks == 0) {
+    tenure_tracker_.mark_quorum(*last_fresh_time_);
+  }
 }
 
 Period ContradictionFinder::get_unconfirmed_period() const {
@@ -254,8 +372,9 @@ Period ContradictionFinder::get_unconfirmed_period() const {
   }
   const double lookback_ns =
       to_nanoseconds(kDetectionDelay) +
-      static_cast<double>(max_fresh_ticks_) * get_ns_per_tick(last_answering_segment_);
-  return {add_to_time(last_fresh_time_->time_since_epoch().count(), -lookback_ns), last_span_end_};
+      static_cast<double>(max_fresh_ticks_) * get_ns_per_tick(last_limited_segment_);
+  return {add_to_time(last_fresh_time_->time_since_epoch().count(), -lookback_ns),
+          extrapolate_segment(last_limited_segment_, last_end_counter_)};
 }
 
 void ContradictionFinder::mark_contradiction(FailureCause cause) {
@@ -294,87 +413,106 @@ void ContradictionFinder::mark_contradiction(FailureCause cause) {
   }
   const double elapsed_ns = get_elapsed_ns(previous, segment);
   return !is_change_within_bounds(previous, segment, elapsed_ns) &&
-         check_interval({previous, elapsed_ns}, segment, has_alarm);
+         check_interval({previous, elapsed_ns}, segment, has_alarm, steps_);
 }
 
 /// Nothing shows since when the servers were wrong before a step, unless it undoes the previous
 /// one. A freeze of the machine looks like a step forward, and counts as one without other
 /// evidence.
 bool ContradictionFinder::check_interval(const SegmentInterval& interval, const Segment& segment,
-                                         bool has_alarm) {
+                                         bool has_alarm, StepLog& log) {
   const Segment& previous = interval.first_segment;
   TimeChange change = measure_time_change(previous, segment, interval.elapsed_ns, has_alarm);
   change.uncertainty_ns += interval.uncertainty_ns;
   if (!change.is_step() || (interval.is_lower_limit && change.size_ns > 0)) [[likely]] {
     return false;
   }
-  const UnixTime previous_time = add_to_time(previous.target_time_ns, 0);
   const UnixTime next_time = add_to_time(segment.target_time_ns, 0);
-  if (std::abs(std::abs(change.size_ns) - 1e9) <=
-          change.uncertainty_ns + interval.elapsed_ns * kMaxOscillatorError &&
-      may_hold_leap_second({previous_time, next_time})) {
+  if (!has_alarm && is_leap_second(interval, change, next_time)) {
     return false;
   }
   mark_contradiction(FailureCause::kFaultModel);
-  ServerStep step{
-      .size_ns = change.size_ns,
-      .interval = {std::min(previous_time, next_time), std::max(previous_time, next_time)},
-      .servers = tenure_tracker_.find_kept_servers()};
-  if (change.size_ns > 0 && (discontinuity_counter_ >= previous.start_counter ||
-                             external_evidence_.freeze_times.contains(step.interval.end))) {
+  // The host refuses no jump that a reported freeze explains.
+  const bool is_reported_freeze =
+      segment.start_counter != refusal_counter_ && discontinuity_counter_ >= previous.start_counter;
+  if (external_evidence_.freeze_times.contains(next_time)) {
+    if (&log == &steps_) {
+      commit_unanswered_steps(true);
+    }
     return true;
   }
-  if (open_steps_.empty() || open_steps_.back().uncertainty_ns < 0 ||
-      std::abs(open_steps_.back().step.size_ns + change.size_ns) >
-          open_steps_.back().uncertainty_ns + change.uncertainty_ns) {
-    push_step({std::move(step), change.uncertainty_ns, next_time}, last_span_end_);
+  if (change.size_ns > 0 && is_reported_freeze) {
     return true;
   }
-  OpenStep& undone = open_steps_.back();
-  periods_by_cause_[FailureCause::kServerStep].add_period({undone.next_time, last_span_end_});
-  step.doubted_period = {undone.step.interval.begin - kDetectionDelay, step.interval.end};
-  undone.step.doubted_period = {};
-  closed_steps_.push_back(std::move(undone.step));
-  closed_steps_.push_back(std::move(step));
-  open_steps_.pop_back();
+  const Period period{add_to_time(previous.target_time_ns, 0),
+                      add_to_time(previous.target_time_ns, interval.elapsed_ns)};
+  // The host served no interval on a time scale that it refused.
+  const bool is_refused_time = previous.start_counter == refusal_counter_;
+  add_step({.size_ns = change.size_ns,
+            .uncertainty_ns = change.uncertainty_ns,
+            .interval = period,
+            .previous_end = is_refused_time ? last_span_end_ : period.end,
+            .next_time = next_time},
+           log);
   return true;
 }
 
-bool ContradictionFinder::check_step_across_counter_change(const Segment& segment) {
-  const std::optional<SegmentInterval> interval = counter_change_tracker_.take_interval(segment);
-  if (!interval || !last_answer_period_) {
-    return false;
+bool ContradictionFinder::is_leap_second(const SegmentInterval& interval, const TimeChange& change,
+                                         UnixTime next_time) const {
+  // Servers announce a leap second for hours, and a host that applies one goes on at once.
+  constexpr Duration kMinAnnouncementDuration = std::chrono::minutes{10};
+  constexpr Duration kMaxLeapPause = std::chrono::seconds{5};
+  const UnixTime previous_time = add_to_time(interval.first_segment.target_time_ns, 0);
+  const bool has_skipped_month_end =
+      withheld_time_ && may_hold_leap_second({*withheld_time_, *withheld_time_}) &&
+      last_fresh_time_ > *withheld_time_ - kMinAnnouncementDuration &&
+      extrapolate_segment(last_limited_segment_, last_end_counter_) >
+          *withheld_time_ + kMaxLeapPause &&
+      add_to_time(last_limited_segment_.target_time_ns, 0) <= *withheld_time_;
+  return std::abs(std::abs(change.size_ns) - 1e9) <=
+             change.uncertainty_ns + interval.elapsed_ns * kMaxOscillatorError &&
+         may_hold_leap_second({previous_time, next_time}) && !has_contradiction_alarm_ &&
+         !has_skipped_month_end;
+}
+
+void ContradictionFinder::check_step_across_runs(const Segment& proof, StepLog& log) {
+  if (const auto interval = counter_change_tracker_.find_interval(proof);
+      interval && last_answer_period_) {
+    // Without a calibration, the new counter's answers can start below the last of the old one.
+    last_span_end_ = std::max(last_span_end_, last_answer_period_->end);
+    if (check_interval(*interval, proof, false, log)) {
+      periods_by_cause_[FailureCause::kFaultModel].add_period(last_run_unconfirmed_period_);
+      return;
+    }
   }
-  // Without a calibration, the new counter's answers can start below the last of the old one.
-  last_span_end_ = std::max(last_span_end_, last_answer_period_->end);
-  if (!check_interval(*interval, segment, false)) {
-    return false;
+  if (boot_counter_) {
+    const CounterTicks ticks = proof.start_counter - std::min(*boot_counter_, proof.start_counter);
+    check_step_across_reboot(std::max(proof.latest_ns, proof.target_time_ns),
+                             static_cast<double>(ticks) * get_ns_per_tick(proof), log);
   }
-  periods_by_cause_[FailureCause::kFaultModel].add_period(last_run_unconfirmed_period_);
-  return true;
 }
 
 /// The downtime is unknown, so a step shows only if the boot began before the last one ended.
-void ContradictionFinder::check_step_across_reboot(const Segment& segment) {
+void ContradictionFinder::check_step_across_reboot(std::int64_t latest_time_ns, double elapsed_ns,
+                                                   StepLog& log) {
   constexpr double kMaxRateError = 1e-3;
-  const CounterTicks boot_counter = *std::exchange(boot_counter_, std::nullopt);
-  const double elapsed_ns =
-      static_cast<double>(segment.start_counter - std::min(boot_counter, segment.start_counter)) *
-      get_ns_per_tick(segment);
+  const UnixTime next_time = add_to_time(latest_time_ns, 0);
   UnixTime latest_boot_time =
-      add_to_time(segment.target_time_ns, 2 * kMaxBoundNs - elapsed_ns * (1 - kMaxRateError));
-  if (may_hold_leap_second({latest_boot_time, add_to_time(segment.target_time_ns, 0)})) {
+      add_to_time(latest_time_ns, 2 * kMaxBoundNs - elapsed_ns * (1 - kMaxRateError));
+  if (may_hold_leap_second({latest_boot_time, next_time})) {
     latest_boot_time += std::chrono::seconds{1};
   }
   // A restored backup can put earlier boots after the first files of a later one.
   if (last_answer_period_ && latest_boot_time < last_answer_period_->begin &&
       (was_behind_served_time_ || latest_boot_time >= first_answer_time_)) {
-    const UnixTime previous_end = last_answer_period_->end;
-    ServerStep step{.size_ns = -to_nanoseconds(last_answer_period_->begin - latest_boot_time),
-                    .interval = {latest_boot_time,
-                                 std::max(previous_end, add_to_time(segment.target_time_ns, 0))},
-                    .servers = tenure_tracker_.find_kept_servers()};
-    push_step({.step = std::move(step), .uncertainty_ns = -1}, previous_end);
+    const Period& answer = *last_answer_period_;
+    add_step(
+        {.size_ns = subtract_times(latest_boot_time.time_since_epoch().count(),
+                                   answer.begin.time_since_epoch().count()),
+         .interval = {answer.begin, add_to_time(answer.end.time_since_epoch().count(), elapsed_ns)},
+         .previous_end = answer.end,
+         .next_time = next_time},
+        log);
   }
 }
 

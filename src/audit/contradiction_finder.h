@@ -60,24 +60,26 @@ class ContradictionFinder {
   [[nodiscard]] const HoldoverTracker& get_holdover_tracker() const { return holdover_tracker_; }
 
  private:
-  /// A step that no later one has undone.
-  struct OpenStep {
-    ServerStep step;
-    /// Negative if the size is only a lower limit.
-    double uncertainty_ns = 0;
-    /// The first time after the step.
-    UnixTime next_time;
-  };
-
-  /// Adds a step that undoes no other. The answers before it end at `previous_end`.
-  void push_step(OpenStep open_step, UnixTime previous_end);
-  /// Contradicts the answers before the open steps, which no later step can then undo.
-  void close_open_steps();
+  /// Contradicts the answers before each unpaired step, and those between the steps of a pair.
+  void mark_stepped_periods();
+  /// Moves `unanswered_steps_` to `steps_`, without the unpaired ones if `is_superseded`.
+  void commit_unanswered_steps(bool is_superseded);
+  void add_step(ServerStep step, StepLog& log);
   /// Gives the holdover and declaration trackers what is known of the blocks before `block`.
   void restore_trackers(const HistoryBlock& block, BlockTransition transition);
-  /// Resets the state of the machine or of the run if `block` does not continue it.
+  /// Resets the state of the run if `block` does not continue it.
   void update_run(const HistoryBlock& block, BlockTransition transition);
   void add_span(const ServedSpan& span);
+  void add_alarm(const AlarmRecord& record, const HistoryBlock& block);
+  void add_answer(const ServedSpan& span);
+  /// For a segment that has limits, but no answer.
+  void add_wide_span(const ServedSpan& span);
+  /// The host refused a time that was `jump` ahead of the latest that its last answer permits.
+  void add_refused_jump(CounterTicks counter, Duration jump);
+  /// Compares `proof`, from make_proof(), with `reference_proof_`, and may replace that.
+  void check_wide_step(const Segment& proof);
+  /// Call with each proof that has a fresh quorum, or is the first after a contradiction.
+  void mark_quorum(const Segment& proof);
   /// A holdover that `period` reaches into rests on the same servers and declarations.
   void add_period_and_holdover(const Period& period, FailureCause cause);
   void mark_false_declarations(const std::vector<Period>& periods);
@@ -86,11 +88,17 @@ class ContradictionFinder {
   /// Returns whether it found a step. `has_alarm` is whether the host reported a contradiction
   /// between the two segments.
   bool check_time_step(const Segment& previous, const Segment& segment, bool has_alarm);
-  /// As check_time_step(), over an `interval` that ends at the start of `segment`.
-  bool check_interval(const SegmentInterval& interval, const Segment& segment, bool has_alarm);
-  /// `segment` is the first that answers in its run. Returns whether it found a step.
-  bool check_step_across_counter_change(const Segment& segment);
-  void check_step_across_reboot(const Segment& segment);
+  /// As check_time_step(), over an `interval` that ends at the start of `segment`. Adds the step to
+  /// `log` unless it was a freeze.
+  bool check_interval(const SegmentInterval& interval, const Segment& segment, bool has_alarm,
+                      StepLog& log);
+  /// Returns whether a leap second that the host applied, or could not know of, explains `change`.
+  [[nodiscard]] bool is_leap_second(const SegmentInterval& interval, const TimeChange& change,
+                                    UnixTime next_time) const;
+  /// Compares `proof` with the last answer of an earlier run. No answer of its own run precedes it.
+  void check_step_across_runs(const Segment& proof, StepLog& log);
+  /// `latest_time_ns` is the latest that the servers' time was `elapsed_ns` after the boot.
+  void check_step_across_reboot(std::int64_t latest_time_ns, double elapsed_ns, StepLog& log);
   /// Returns the period that a contradiction now would put in doubt, which may be empty.
   [[nodiscard]] Period get_unconfirmed_period() const;
 
@@ -107,10 +115,10 @@ class ContradictionFinder {
   /// Without the holdovers that follow them, which may not have ended yet.
   std::vector<Period> false_declaration_periods_;
   std::map<FailureCause, PeriodSet> periods_by_cause_;
-  std::vector<OpenStep> open_steps_;
-  /// The others. The reversal of an undone step has the doubted period of both.
-  std::vector<ServerStep> closed_steps_;
-  std::string machine_id_;
+  StepLog steps_;
+  /// The steps of wide and refused intervals since the last answer. The next answer measures their
+  /// sum more precisely.
+  StepLog unanswered_steps_;
   UnixTime last_span_end_;
   std::optional<UnixTime> first_answer_time_;
   /// The start of the last answering segment in any boot, and the end of its span.
@@ -119,6 +127,8 @@ class ContradictionFinder {
   Period last_run_unconfirmed_period_;
 
   // The current boot.
+  /// The end of the records before it.
+  UnixTime previous_boot_end_;
   /// Its first recorded counter value, until it has answered.
   std::optional<CounterTicks> boot_counter_;
   bool was_behind_served_time_ = false;
@@ -129,13 +139,22 @@ class ContradictionFinder {
   std::optional<CounterTicks> discontinuity_counter_;
   Segment last_answering_segment_;
   Segment last_fresh_segment_;
+  /// The last segment with limits, and the end of the last span.
+  Segment last_limited_segment_;
+  CounterTicks last_end_counter_ = 0;
+  /// The best of the proofs from the last answer on. Unset if that answer is the last proof.
+  std::optional<Segment> reference_proof_;
+  /// Of the last forward_jump alarm.
+  std::optional<CounterTicks> refusal_counter_;
+  /// The start of the first segment without limits since the last answer.
+  std::optional<UnixTime> withheld_time_;
   /// Whether the host has reported a contradiction since `last_answering_segment_`.
   bool has_contradiction_alarm_ = false;
   /// The last fresh segment before a series of contradictions, until the host has recovered.
   std::optional<Segment> contradicted_segment_;
   /// The last segment that was compared with it.
   Segment compared_segment_;
-  /// The start of the last segment with a fresh quorum, or else of the first that answered.
+  /// The start of the last segment with a fresh quorum, or else of the first proof.
   std::optional<UnixTime> last_fresh_time_;
   /// The longest that an exchange has counted as fresh.
   CounterTicks max_fresh_ticks_ = 0;

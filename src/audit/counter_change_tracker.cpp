@@ -83,14 +83,15 @@ void CounterChangeTracker::extend_interval(const HistoryBlock& block, const Segm
   interval_end_counter_ = after.counter.earliest;
 }
 
-std::optional<SegmentInterval> CounterChangeTracker::take_interval(const Segment& segment) {
-  if (interval_) {
+std::optional<SegmentInterval> CounterChangeTracker::find_interval(const Segment& segment) const {
+  std::optional<SegmentInterval> interval = interval_;
+  if (interval) {
     const double new_run_ns =
         subtract_counters(segment.start_counter, interval_end_counter_) * get_ns_per_tick(segment);
-    interval_->elapsed_ns += new_run_ns;
-    interval_->uncertainty_ns += std::abs(new_run_ns) * segment.rate_bound_ppb * 1e-9;
+    interval->elapsed_ns += new_run_ns;
+    interval->uncertainty_ns += std::abs(new_run_ns) * segment.rate_bound_ppb * 1e-9;
   }
-  return std::exchange(interval_, std::nullopt);
+  return interval;
 }
 
 }  // namespace curlew

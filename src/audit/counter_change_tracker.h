@@ -23,9 +23,12 @@ class CounterChangeTracker {
   /// that answered in the run of the previous block, or is empty.
   void start_block(const HistoryBlock& block, const Segment& last_segment);
 
-  /// `segment` is the first that answers in its run. Returns the interval since the last segment
-  /// that answered, if the counter has changed meanwhile.
-  [[nodiscard]] std::optional<SegmentInterval> take_interval(const Segment& segment);
+  /// Returns whether the counter has changed since the last answer, in a measured time.
+  [[nodiscard]] bool has_interval() const { return interval_.has_value(); }
+  /// Returns the interval from that answer's segment to `segment`, of the current run.
+  [[nodiscard]] std::optional<SegmentInterval> find_interval(const Segment& segment) const;
+  /// Call at the first answer of a run.
+  void end_interval() { interval_.reset(); }
 
  private:
   /// Extends the interval to the first clock sample of `block`, the first block of a new counter.

@@ -42,7 +42,6 @@ std::vector<Period> DeclarationTracker::add_block(const HistoryBlock& block,
                                                   BlockTransition transition,
                                                   const Period& period) {
   std::vector<Period> overlaps;
-  last_block_end_ = period.end;
   const bool was_continued = std::exchange(is_last_block_continued_, block.is_continued);
   const CounterTicks last_end_counter = std::exchange(last_end_counter_, block.end_counter);
   if (transition != BlockTransition::kContinuation) {
@@ -72,11 +71,12 @@ std::vector<Period> DeclarationTracker::add_block(const HistoryBlock& block,
     // history it is therefore older than every answer, or a checkpoint has its uses.
     if (server.is_declaration_disproved) {
       disproved_servers_.push_back(server);
-      if (block_count_ == 1) {
-        mark_uses(make_disproof(server), is_any_use, overlaps);
-      }
-      if ((block_count_ == 1 && !follows_lost_blocks_) ||
-          std::ranges::any_of(previous_servers, is_same)) {
+      const auto previous = std::ranges::find_if(previous_servers, is_same);
+      const bool is_known = previous != previous_servers.end();
+      if (is_known || (block_count_ == 1 && !follows_lost_blocks_)) {
+        if (!is_known || (previous->address.empty() && !server.address.empty())) {
+          disproofs_.push_back(make_disproof(server));
+        }
         continue;
       }
     }
@@ -174,24 +174,21 @@ DeclarationDisproof DeclarationTracker::add_disproof(std::size_t use_index,
                                                      std::vector<Period>& overlaps) {
   const RecordedUse& use = uses_[use_index];
   DeclarationDisproof disproof{use.server.name, use.addresses, get_declared_round_trip(use.server),
-                               round_trip, last_block_end_};
+                               round_trip};
   mark_uses(disproof, is_any_use, overlaps);
   return disproof;
 }
 
 std::vector<Period> DeclarationTracker::apply_disproof(const DeclarationDisproof& disproof) {
   std::vector<Period> overlaps;
-  mark_uses(
-      disproof, [&](const RecordedUse& use) { return use.period.begin <= disproof.time; },
-      overlaps);
+  mark_uses(disproof, is_any_use, overlaps);
   return overlaps;
 }
 
 std::vector<Period> DeclarationTracker::apply_external_disproof(
     const DeclarationDisproof& disproof) {
   const auto is_in_scope = [&disproof](const RecordedUse& use) {
-    return use.period.begin <= disproof.time &&
-           get_declared_round_trip(use.server) == disproof.declared_round_trip;
+    return get_declared_round_trip(use.server) == disproof.declared_round_trip;
   };
   std::vector<Period> overlaps;
   mark_uses(disproof, is_in_scope, overlaps);

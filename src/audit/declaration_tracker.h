@@ -13,13 +13,12 @@
 
 namespace curlew {
 
-/// What a disproof says about the earlier uses of its path.
+/// What a disproof says about the uses of its path.
 struct DeclarationDisproof {
   std::string server_name;
   std::vector<std::string> addresses;
   Duration declared_round_trip{};
   std::optional<Duration> round_trip;
-  UnixTime time;
 };
 
 /// Consecutive blocks with one declaration.
@@ -45,7 +44,8 @@ struct RecordedUse {
 ///
 /// A disproof applies to every declaration of its path that was at least as large, or larger than
 /// the round trip at the disproof. It reaches back to the first use, because a route that gets
-/// shorter has the same timestamps as the drain of a queue that hid a false declaration.
+/// shorter has the same timestamps as the drain of a queue that hid a false declaration. It
+/// also covers later uses, because a route that gets longer has those of a new queue.
 ///
 /// A disproof may be in records that were never written. So the first round trips after an
 /// interruption also count against the declarations from before it, and a declaration that was
@@ -56,7 +56,7 @@ class DeclarationTracker {
   [[nodiscard]] std::vector<Period> add_block(const HistoryBlock& block, BlockTransition transition,
                                               const Period& period);
 
-  /// Returns the periods of the added blocks, up to its time, that `disproof` puts in doubt.
+  /// Returns the periods of the added blocks that `disproof` puts in doubt.
   [[nodiscard]] std::vector<Period> apply_disproof(const DeclarationDisproof& disproof);
   /// As apply_disproof(), for another host's. That host's path may be shorter than a larger
   /// declaration's, so it applies only to equal ones.
@@ -103,7 +103,6 @@ class DeclarationTracker {
   bool follows_lost_blocks_ = false;
   bool is_last_block_continued_ = false;
   CounterTicks last_end_counter_ = 0;
-  UnixTime last_block_end_;
   std::vector<DeclarationDisproof> disproofs_;
   std::vector<RecordedUse> uses_;
   std::vector<InterruptedUse> interrupted_uses_;

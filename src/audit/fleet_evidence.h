@@ -9,27 +9,9 @@
 
 #include "audit/declaration_tracker.h"
 #include "audit/relay_evidence.h"
+#include "audit/step_log.h"
 
 namespace curlew {
-
-/// A host's servers, and how many of them may lie.
-struct PolledServers {
-  std::set<std::string> addresses;
-  std::uint32_t liar_count = 0;
-
-  bool operator==(const PolledServers&) const = default;
-};
-
-/// A change of a host's time that no oscillator explains, and that its servers may have made.
-struct ServerStep {
-  double size_ns = 0;
-  /// Covers the last answer before the step and the first after it.
-  Period interval;
-  /// The served times that were wrong if the servers stepped.
-  Period doubted_period;
-  /// Those that the host had on both sides.
-  PolledServers servers;
-};
 
 /// A period in which the host would have noticed any step larger than `max_hidden_step_ns`, and
 /// noticed none.
@@ -38,11 +20,28 @@ struct StablePeriod {
   double max_hidden_step_ns = 0;
 };
 
+/// One server of a tenure.
+struct PolledPath {
+  std::string address;
+  std::string group;
+  /// The longest of its routes. The host may not notice a smaller step of this server.
+  Duration round_trip{};
+  /// When the host did not accept the server, as if it was silent or outvoted.
+  PeriodSet rejected_periods;
+};
+
 /// A period in which a host had one set of servers.
 struct ServerTenure {
   PolledServers servers;
   Period period;
   std::vector<StablePeriod> stable_periods;
+  std::vector<PolledPath> paths;
+  /// The longest that a segment had a fresh quorum.
+  double max_fresh_ns = 0;
+
+  /// Returns the age up to which an exchange counts for a fresh quorum. That is four polls, of
+  /// which up to one has passed when a segment starts.
+  [[nodiscard]] double get_max_exchange_age_ns() const { return max_fresh_ns * 4 / 3; }
 };
 
 /// What one history shows that concerns other hosts, and what their evidence can apply to.
@@ -61,7 +60,7 @@ struct HostEvidence {
 
 /// What other histories show about one host.
 struct ExternalEvidence {
-  /// The ServerStep::interval ends of the host's steps forward that its servers did not make.
+  /// The ServerStep::next_time of the host's steps forward that its servers did not make.
   std::set<UnixTime> freeze_times;
   /// Its served times that the steps of other hosts put in doubt.
   PeriodSet stepped_periods;
@@ -88,13 +87,18 @@ class FleetEvidence {
   struct RecordedStep {
     const HostEvidence* host;
     const ServerStep* step;
+    /// That of the step, unless its partner is refuted.
+    Period doubted_period;
   };
+
+  /// Returns whether `host` has recorded `step` too, and so has drawn its own conclusion.
+  [[nodiscard]] bool has_recorded_step(const HostEvidence& host, const ServerStep& step) const;
 
   /// The steps that no other host refutes, by their servers' addresses.
   std::map<std::set<std::string>, std::vector<RecordedStep>> steps_by_addresses_;
   std::set<const ServerStep*> refuted_steps_;
-  /// The latest disproof of each address and declared round trip.
-  std::map<std::pair<std::string, Duration>, UnixTime> disproof_times_;
+  /// The address and the declared round trip of each.
+  std::set<std::pair<std::string, Duration>> disproved_declarations_;
 };
 
 }  // namespace curlew

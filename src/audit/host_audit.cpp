@@ -62,7 +62,7 @@ Result<AuditReport> audit_host(std::span<const std::filesystem::path> state_dire
     }
     if (report) {
       report->host.state_directory = state_directories.front();
-      report->host.has_damaged_end = file_defects.has_damaged_end;
+      report->host.has_damaged_end = file_defects.may_hide_evidence(report->host.period.begin);
       report->host.defects = std::move(defects);
     }
     return report;

@@ -41,8 +41,9 @@ void decode_field(Period& period, CheckpointDecoder& decoder) {
 
 void decode_field(DeclarationDisproof& disproof, CheckpointDecoder& decoder) {
   std::string group;
+  UnixTime time;
   decoder(disproof.server_name, group, disproof.addresses, disproof.declared_round_trip,
-          disproof.round_trip, disproof.time);
+          disproof.round_trip, time);
 }
 
 void decode_field(RecordedUse& use, CheckpointDecoder& decoder) {

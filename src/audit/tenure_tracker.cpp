@@ -3,35 +3,88 @@
 #include <algorithm>
 
 namespace curlew {
+namespace {
+
+bool is_same_polled_path(const ServerRecord& server, const PolledPath& path) {
+  return is_same_text(server.address, path.address) && is_same_text(server.group, path.group);
+}
+
+bool is_accepted(const StatusRecord& status, std::size_t server_index) {
+  return server_index < status.verdicts.size() &&
+         status.verdicts[server_index] == ServerVerdict::kAccepted;
+}
+
+}  // namespace
 
 void TenureTracker::start_block(const HistoryBlock& block) {
-  if (!block.declarations ||
-      (block.declarations->tolerated_liar_count == tenures_.back().servers.liar_count &&
-       std::ranges::equal(
-           block.servers, addresses_,
-           [](std::string_view left, std::string_view right) { return is_same_text(left, right); },
-           &ServerRecord::address))) {
-    return;
-  }
-  addresses_.resize(block.servers.size());
-  std::ranges::transform(block.servers, addresses_.begin(), &ServerRecord::address);
-  PolledServers servers{{addresses_.begin(), addresses_.end()},
-                        block.declarations->tolerated_liar_count};
-  servers.addresses.erase("");
-  // Before its names resolve, a restarted daemon serves the time of its earlier servers.
-  if (!servers.addresses.empty() && servers != tenures_.back().servers) {
-    tenures_.push_back({std::move(servers), kNoPeriod});
-    is_stable_ = false;
+  ++block_number_;
+  update_tenure(block);
+  accepted_mask_.reset();
+  for (std::size_t index = 0; has_paths_ && index < block.servers.size(); ++index) {
+    accepted_mask_[index] = block.statuses.empty() || is_accepted(block.statuses.front(), index);
   }
 }
 
-void TenureTracker::add_period(const Period& period) {
-  tenures_.back().period = tenures_.back().period.extend_over(period);
+void TenureTracker::update_tenure(const HistoryBlock& block) {
+  // Before its names resolve, a restarted daemon serves the time of its earlier servers.
+  has_paths_ = block.declarations && block.servers.size() <= kMaxServerCount &&
+               !std::ranges::all_of(block.servers, &std::string::empty, &ServerRecord::address);
+  if (!has_paths_ ||
+      (block.declarations->tolerated_liar_count == tenures_.back().servers.liar_count &&
+       std::ranges::equal(block.servers, tenures_.back().paths, is_same_polled_path))) {
+    return;
+  }
+  ServerTenure& tenure = tenures_.emplace_back(ServerTenure{
+      .servers = {.liar_count = block.declarations->tolerated_liar_count}, .period = kNoPeriod});
+  for (const ServerRecord& server : block.servers) {
+    tenure.servers.addresses.insert(server.address);
+    tenure.paths.push_back({.address = server.address, .group = server.group});
+  }
+  tenure.servers.addresses.erase("");
+  is_stable_ = false;
+}
+
+void TenureTracker::finish_block(const HistoryBlock& block, BlockTransition transition,
+                                 const Period& period, const SpanDater& dater) {
+  ServerTenure& tenure = tenures_.back();
+  tenure.period = tenure.period.extend_over(period);
+  for (std::size_t index = 0; index < tenure.paths.size(); ++index) {
+    PolledPath& path = tenure.paths[index];
+    if (!has_paths_) {
+      path.rejected_periods.add_period(period);
+      continue;
+    }
+    path.round_trip =
+        std::max(path.round_trip, block.servers[index].min_round_trip.value_or(Duration{}));
+    for (auto status = block.statuses.begin(); status != block.statuses.end(); ++status) {
+      if (!is_accepted(*status, index)) [[unlikely]] {
+        path.rejected_periods.add_period(
+            {dater.estimate_time(status->counter), status + 1 == block.statuses.end()
+                                                       ? period.end
+                                                       : dater.estimate_time(status[1].counter)});
+      }
+    }
+  }
+  // An alarm ends its block at once, before every server has replied.
+  const std::uint64_t first_number =
+      block_number_ - (transition == BlockTransition::kContinuation ? 1 : 0);
+  for (auto entry = accepted_addresses_by_block_.lower_bound(first_number);
+       entry != accepted_addresses_by_block_.end(); ++entry) {
+    entry->second.clear();
+    for (std::size_t index = 0; index < block.servers.size(); ++index) {
+      if (block.statuses.empty() || is_accepted(block.statuses.back(), index)) {
+        entry->second.insert(block.servers[index].address);
+      }
+    }
+  }
 }
 
 void TenureTracker::add_fresh_segment(const Segment& previous, const Segment& segment) {
   // The uncertainty of a longer interval would make the whole period useless.
   constexpr double kMaxIntervalNs = 30e9;
+  double& max_fresh_ns = tenures_.back().max_fresh_ns;
+  max_fresh_ns =
+      std::max(max_fresh_ns, static_cast<double>(segment.fresh_ticks) * get_ns_per_tick(segment));
   const double elapsed_ns = get_elapsed_ns(previous, segment);
   if (previous.span_ticks == 0 || elapsed_ns > kMaxIntervalNs) {
     is_stable_ = false;
@@ -55,12 +108,34 @@ void TenureTracker::end_stable_period(UnixTime doubt_begin) {
   }
 }
 
-PolledServers TenureTracker::find_kept_servers() const {
-  PolledServers servers = tenures_.back().servers;
-  std::erase_if(servers.addresses, [this](const std::string& address) {
-    return !tenures_[answer_tenure_index_].servers.addresses.contains(address);
-  });
-  return servers;
+void TenureTracker::describe_step(ServerStep& step) {
+  const ServerTenure& tenure = tenures_[quorum_.tenure_index];
+  step.interval.begin =
+      add_to_time(std::min(step.interval.begin, quorum_.time).time_since_epoch().count(),
+                  -tenure.get_max_exchange_age_ns());
+  step.servers = tenure.servers;
+  for (std::size_t index = 0; index < tenure.paths.size(); ++index) {
+    if (const PolledPath& path = tenure.paths[index];
+        quorum_.accepted_mask[index] && !path.address.empty()) {
+      step.accepted_votes[path.address] = path.group.empty() ? path.address : "group " + path.group;
+    }
+  }
+  // After a reload, the quorum and the verdicts can still be those of the replaced servers.
+  for (std::size_t index = quorum_.tenure_index;
+       index > 1 && tenures_[index - 1].period.end + kLiarWindow >= quorum_.time; --index) {
+    const std::set<std::string>& addresses = tenures_[index - 1].servers.addresses;
+    step.servers.addresses.insert(addresses.begin(), addresses.end());
+    std::erase_if(step.accepted_votes,
+                  [&addresses](const auto& entry) { return !addresses.contains(entry.first); });
+  }
+  step.block_number = block_number_;
+  accepted_addresses_by_block_.try_emplace(block_number_);
+}
+
+void TenureTracker::remove_rejected_votes(ServerStep& step) const {
+  const std::set<std::string>& addresses = accepted_addresses_by_block_.at(step.block_number);
+  std::erase_if(step.accepted_votes,
+                [&addresses](const auto& entry) { return !addresses.contains(entry.first); });
 }
 
 }  // namespace curlew

@@ -1,38 +1,64 @@
 #pragma once
 
+#include <bitset>
+#include <map>
 #include <vector>
 
 #include "audit/fleet_evidence.h"
+#include "estimator/bound/fault_model.h"
 #include "history/time_step.h"
 
 namespace curlew {
 
-/// Finds when a host had each set of servers, and when it saw that they did not step.
+/// Finds when a host had each set of servers, which of them it accepted, and when it saw that they
+/// did not step.
 class TenureTracker {
  public:
-  /// Call before add_fresh_segment() for the spans of `block`.
+  /// Call before the other functions for the records of `block`.
   void start_block(const HistoryBlock& block);
-  /// `period` is that of the current block.
-  void add_period(const Period& period);
+  /// Call after them. `period` is that of the block, and `dater` has visited it.
+  void finish_block(const HistoryBlock& block, BlockTransition transition, const Period& period,
+                    const SpanDater& dater);
+
   /// `previous` is the run's last segment with a fresh quorum, or is empty.
   void add_fresh_segment(const Segment& previous, const Segment& segment);
   /// Ends the stable period at `doubt_begin`, from which a contradiction puts answers in doubt.
   void end_stable_period(UnixTime doubt_begin);
 
-  /// Marks the current servers as those of the last answer.
-  void mark_answer() { answer_tenure_index_ = tenures_.size() - 1; }
-  /// Returns the servers that the host has now and had at its last answer.
-  [[nodiscard]] PolledServers find_kept_servers() const;
+  /// Marks the current servers as those before the next step. They proved `time`.
+  void mark_quorum(UnixTime time) { quorum_ = {tenures_.size() - 1, accepted_mask_, time}; }
+  /// Extends the interval of `step`, which is in the current block, back to the marked quorum, and
+  /// sets its servers and the votes that the host accepted before it.
+  void describe_step(ServerStep& step);
+  /// Removes the votes of `step` that the host did not accept after it. Call after the last block.
+  void remove_rejected_votes(ServerStep& step) const;
+
   [[nodiscard]] const std::vector<ServerTenure>& get_tenures() const { return tenures_; }
 
  private:
   /// Is the identity of Period::extend_over().
   static constexpr Period kNoPeriod{kAllTime.end, kAllTime.begin};
 
+  /// Indexed like ServerTenure::paths.
+  using PathMask = std::bitset<kMaxServerCount>;
+
+  struct Quorum {
+    std::size_t tenure_index = 0;
+    PathMask accepted_mask;
+    UnixTime time;
+  };
+
+  void update_tenure(const HistoryBlock& block);
+
   std::vector<ServerTenure> tenures_{{.period = kNoPeriod}};
-  /// Those of the last block, in its order.
-  std::vector<std::string> addresses_;
-  std::size_t answer_tenure_index_ = 0;
+  /// Whether the servers of the current block are the paths of the last tenure.
+  bool has_paths_ = false;
+  /// At the start of the current block.
+  PathMask accepted_mask_;
+  Quorum quorum_;
+  std::uint64_t block_number_ = 0;
+  /// For each block with a step, the addresses that were accepted at the end of the next block.
+  std::map<std::uint64_t, std::set<std::string>> accepted_addresses_by_block_;
   bool is_stable_ = false;
 };
 

@@ -26,6 +26,7 @@ bool BlockStream::read_next_block() {
     if (result) {
       current_.bytes = bytes.first(bytes.size() - unread_bytes_.size());
       current_.extent = {remainder_.file, offset, offset + current_.bytes.size()};
+      max_block_size_ = std::max(max_block_size_, current_.bytes.size());
       return true;
     }
     fill_buffer(SIZE_MAX);
@@ -33,7 +34,10 @@ bool BlockStream::read_next_block() {
     defects_->messages.push_back(fmt::format("{}: {}", remainder_.file->path.string(),
                                              skip_defect(unread_bytes_, offset, result.error())));
     if (!is_incomplete || !unread_bytes_.empty()) {
-      defects_->record_damage(*remainder_.file);
+      const std::size_t end_offset = remainder_.begin_offset - unread_bytes_.size();
+      // The blocks of one daemon differ by a span or an alarm.
+      record_damage({remainder_.file, offset, end_offset},
+                    unread_bytes_.empty() && end_offset - offset <= max_block_size_ * 5 / 4);
     }
   }
 }
@@ -79,8 +83,13 @@ void BlockStream::open_next_extent() {
 void BlockStream::add_read_error(const Error& error) {
   defects_->messages.push_back(error.message);
   defects_->unreadable_files.insert(remainder_.file);
-  defects_->record_damage(*remainder_.file);
+  record_damage(remainder_, false);
   remainder_.end_offset = remainder_.begin_offset;
+}
+
+void BlockStream::record_damage(const HistoryExtent& extent, bool may_be_torn_append) {
+  defects_->record_damage(extent, max_block_size_ != 0 ? &current_.block : nullptr,
+                          may_be_torn_append);
 }
 
 }  // namespace curlew

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "history/time_step.h"
+#include "history/wide_proof.h"
 
 namespace curlew {
 namespace {
@@ -11,6 +11,9 @@ namespace {
 constexpr CounterTicks kWindowSeconds = 40;
 /// After a contradiction, a step may show only when the bound has narrowed again.
 constexpr CounterTicks kContradictionWindowSeconds = 240;
+
+/// The property of the block with the proof that the next wide interval is compared with.
+constexpr unsigned kReferenceProofProperty = 128;
 
 /// Returns a bit for each property whose last block dates a later contradiction or a holdover.
 /// Raises `max_fresh_ticks`, the longest that an exchange has counted as fresh.
@@ -21,7 +24,8 @@ unsigned find_reference_properties(const HistoryBlock& block, CounterTicks& max_
     kAnswer = 4,
     kFresh = 8,
     kProved = 16,
-    kFreshest = 32
+    kFreshest = 32,
+    kLimits = 64
   };
   unsigned mask = kAny | (block.clock_samples.empty() ? 0 : kSample);
   for (const ServedSpan& span : block.spans) {
@@ -31,6 +35,7 @@ unsigned find_reference_properties(const HistoryBlock& block, CounterTicks& max_
                            span.begin_counter == segment.start_counter;
     mask |=
         (span.has_answers() ? kAnswer : 0) | (is_fresh ? kFresh : 0) | (is_proved ? kProved : 0);
+    mask |= has_limits(segment) ? kLimits : 0;
     if (is_fresh && segment.fresh_ticks > max_fresh_ticks) {
       max_fresh_ticks = segment.fresh_ticks;
       mask |= kFreshest;
@@ -59,11 +64,15 @@ bool has_same_settings(const HistoryBlock& left, const HistoryBlock& right) {
 void EvidenceFilter::add_block(const HistoryBlock& block, ByteView bytes) {
   const bool starts_run = !previous_block_ || !block.is_in_run_of(*previous_block_);
   if (starts_run) {
-    last_answering_segment_ = {};
+    last_answering_segment_ = last_segment_ = reference_proof_ = {};
     max_fresh_ticks_ = window_end_counter_ = deferred_window_ticks_ = 0;
   }
-  const bool has_step = check_answers(block);
-  const unsigned property_mask = find_reference_properties(block, max_fresh_ticks_);
+  const CounterTicks reference_counter = reference_proof_.start_counter;
+  const bool has_wide_evidence = check_wide_proofs(block);
+  const bool has_step = check_answers(block) || has_wide_evidence;
+  const unsigned property_mask =
+      find_reference_properties(block, max_fresh_ticks_) |
+      (reference_proof_.start_counter != reference_counter ? kReferenceProofProperty : 0);
   CounterTicks window_ticks = 0;
   if (starts_run || has_step || !block.alarms.empty() ||
       block.follows_restart(previous_block_->end_counter) ||
@@ -97,6 +106,32 @@ void EvidenceFilter::flush_references() {
   for (const ReferenceBlock& reference : std::exchange(references_, {})) {
     keep_block_(reference.bytes);
   }
+}
+
+bool EvidenceFilter::check_wide_proofs(const HistoryBlock& block) {
+  bool has_evidence = false;
+  for (const ServedSpan& span : block.spans) {
+    const Segment& segment = span.segment;
+    if (segment.start_counter <= last_segment_.start_counter) {
+      continue;
+    }
+    const Segment previous = std::exchange(last_segment_, segment);
+    has_evidence |= previous.start_counter != 0 && has_limits(previous) != has_limits(segment);
+    if (!has_limits(segment)) {
+      continue;
+    }
+    const Segment proof = make_proof(segment);
+    if (reference_proof_.span_ticks != 0 && (previous.span_ticks == 0 || !span.has_answers())) {
+      has_evidence |=
+          are_proofs_disjoint(previous, segment, span.begin_counter) ||
+          measure_time_change(reference_proof_, proof, get_elapsed_ns(reference_proof_, proof))
+              .is_step();
+    }
+    if (span.has_answers() || replaces_reference(reference_proof_, proof)) {
+      reference_proof_ = proof;
+    }
+  }
+  return has_evidence;
 }
 
 bool EvidenceFilter::check_answers(const HistoryBlock& block) {

@@ -32,12 +32,18 @@ class EvidenceFilter {
 
   /// Returns whether the answers of `block` contradict those before them.
   [[nodiscard]] bool check_answers(const HistoryBlock& block);
+  /// Returns whether `block` has such a contradiction with a wide interval on either side, or the
+  /// start or the end of a time without limits.
+  [[nodiscard]] bool check_wide_proofs(const HistoryBlock& block);
 
   std::function<void(ByteView bytes)> keep_block_;
   std::optional<HistoryBlock> previous_block_;
   std::vector<ReferenceBlock> references_;
   // The current run of the counter.
   Segment last_answering_segment_;
+  Segment last_segment_;
+  /// The best of the proofs from the last answer on.
+  Segment reference_proof_;
   CounterTicks max_fresh_ticks_ = 0;
   /// Every block that starts before this value is kept.
   CounterTicks window_end_counter_ = 0;

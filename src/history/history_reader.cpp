@@ -139,7 +139,7 @@ HistoryDefects merge_history_files(std::span<const HistoryFile> files,
     FileSequence& selected = select_sequence(sequences, run_key);
     const StoredBlock& stored = selected.stream.get_current();
     handle_block(stored);
-    defects.record_intact_block(selected.get_file());
+    defects.record_intact_block(stored);
     run_key = stored.block.get_run_key();
     sequences.remove_if([&](FileSequence& other) {
       return &other != &selected &&
@@ -152,8 +152,9 @@ HistoryDefects merge_history_files(std::span<const HistoryFile> files,
   for (bool has_block = !sequences.empty(); has_block && !stop_token.stop_requested();
        has_block = sequences.front().stream.read_next_block()) {
     handle_block(sequences.front().stream.get_current());
-    defects.record_intact_block(sequences.front().get_file());
+    defects.record_intact_block(sequences.front().stream.get_current());
   }
+  defects.remove_restored_damage(files);
   return defects;
 }
 

@@ -378,3 +378,23 @@ def test_earlier_series_does_not_hide_an_unreadable_newest_file(tmp_path: Path) 
     options = ("--fail-on-violation", *format_period(10, 20))
     result = run_program("curlewctl", "audit", "--state-dir", host, *options)
     assert (result.returncode, "newest records are unreadable" in result.stderr) == (3, True)
+
+
+@pytest.mark.parametrize(
+    ("damaged_count", "backup_count", "begin_second", "expected_exit_code"),
+    [(4, 0, 10, 3), (4, 8, 10, 3), (4, 10, 10, 0), (4, 0, 210, 0), (1, 0, 10, 0)],
+)
+def test_damaged_end_of_a_boot_fails_earlier_answers_unless_a_backup_has_it(
+    tmp_path: Path, damaged_count: int, backup_count: int, begin_second: int, expected_exit_code: int
+) -> None:
+    """One damaged block is an append that a power loss tore."""
+    blocks = make_blocks(0, 100)
+    host = write_files(tmp_path / "host", blocks, make_blocks(200, 300, boot_id="next"))
+    path = host / "history/0000000001.history"
+    damaged_size = damaged_count * len(blocks[0].encode_block())
+    path.write_bytes(path.read_bytes()[:-damaged_size] + bytes(damaged_size))
+    options = ["--fail-on-violation", *format_period(begin_second, begin_second + 10)]
+    if backup_count:
+        options += ["--state-dir", str(write_history(tmp_path / "backup", *blocks[:backup_count]))]
+    result = run_program("curlewctl", "audit", "--state-dir", host, *options)
+    assert result.returncode == expected_exit_code

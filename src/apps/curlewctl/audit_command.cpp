@@ -43,8 +43,9 @@ bool check_history_end(const AuditedHost& host) {
   if (host.has_damaged_end) {
     fmt::print(
         stderr,
-        "warning: {}: the newest records are unreadable, and may contradict earlier answers, "
-        "so --fail-on-violation fails; add a backup, or let curlewd write a later record\n",
+        "warning: {}: a boot's newest records are unreadable, and may contradict earlier answers, "
+        "so --fail-on-violation fails; add a backup that has them, or let curlewd write a later "
+        "answer before the next reboot\n",
         host.state_directory.string());
   }
   return !host.has_damaged_end;

@@ -1,0 +1,258 @@
+// Steps without a later answer, and the evidence that excuses a step.
+
+#include "audit/late_evidence_fixture.h"
+
+namespace curlew {
+namespace {
+
+using StepEvidenceTest = LateEvidenceTest;
+
+void set_reverse_delays(std::vector<TestServer>& servers, Duration delay) {
+  for (TestServer& server : servers) {
+    server.reverse_delay = delay;
+  }
+}
+
+TEST_F(StepEvidenceTest, RefusedStepForwardContradictsEarlierAnswers) {
+  settings.guards.max_forward_jump = 2s;
+  set_server_errors(6, -18s);
+  record_audited_minute();
+  set_server_errors(6, 0s);
+  run_for(20s);
+  ASSERT_TRUE(is_alarm_active(AlarmKind::kForwardJump));
+  EXPECT_EQ(audit_minute(Grade::kContradicted), 1min);
+  reboot_host();
+  run_for(1min);
+  EXPECT_EQ(audit_minute(Grade::kContradicted), 1min);
+}
+
+TEST_F(StepEvidenceTest, RefusedStepThatIsUndoneKeepsEarlierAndLaterAnswers) {
+  settings.guards.max_forward_jump = 2s;
+  record_audited_minute();
+  set_server_errors(6, 24h);
+  run_for(1min);
+  ASSERT_TRUE(is_alarm_active(AlarmKind::kForwardJump));
+  set_server_errors(6, 0s);
+  run_for(2min);
+  EXPECT_EQ(audit_minute(Grade::kProved), 1min);
+  EXPECT_EQ(get_duration(audit_history({true_time - 1min, true_time, 1ms}), Grade::kContradicted),
+            0s);
+}
+
+TEST_F(StepEvidenceTest, RefusedStepBackAfterARebootContradictsEarlierAnswers) {
+  set_server_errors(6, 1h);
+  record_audited_minute();
+  set_server_errors(6, 0s);
+  reboot_host();
+  run_for(1min);
+  ASSERT_TRUE(is_alarm_active(AlarmKind::kBehindServedTime));
+  EXPECT_EQ(audit_minute(Grade::kContradicted), 1min);
+}
+
+TEST_F(StepEvidenceTest, StepInADetourContradictsEarlierAnswers) {
+  for (const Duration error : {-200ms, 200ms}) {
+    set_reverse_delays(servers, 100us);
+    set_server_errors(6, error);
+    record_audited_minute();
+    set_reverse_delays(servers, 4ms);
+    set_server_errors(6, 0s);
+    run_for(1min);
+    ASSERT_FALSE(read_clock().has_time());
+    EXPECT_EQ(audit_minute(Grade::kContradicted), 1min) << error.count();
+  }
+}
+
+TEST_F(StepEvidenceTest, UndoneStepInADetourContradictsOnlyItsWideIntervals) {
+  record_audited_minute();
+  set_reverse_delays(servers, 4ms);
+  run_for(4min);
+  set_server_errors(6, 200ms);
+  run_for(2min);
+  const UnixTime wrong_time = true_time - 90s;
+  set_server_errors(6, 0s);
+  run_for(1min);
+  EXPECT_EQ(audit_minute(Grade::kProved), 1min);
+  ContradictionFinder finder;
+  for (const HistoryBlock& block : blocks) {
+    finder.add_block(block, {});
+  }
+  finder.finish_history();
+  EXPECT_TRUE(finder.is_contradicted(wrong_time));
+  EXPECT_FALSE(finder.is_contradicted(true_time - 10s));
+}
+
+TEST_F(StepEvidenceTest, StepsInTwoBootsDoNotCancel) {
+  set_server_errors(6, -200ms);
+  record_audited_minute();
+  set_server_errors(6, 0s);
+  run_for(1min);
+  set_server_errors(6, 200ms);
+  reboot_host();
+  run_for(1min);
+  set_server_errors(6, 0s);
+  run_for(1min);
+  EXPECT_EQ(audit_minute(Grade::kContradicted), 1min);
+}
+
+class MonthEndStepTest : public LateEvidenceTest {
+ public:
+  static constexpr UnixTime kMonthEnd{std::chrono::sys_days{std::chrono::February / 1 / 2027}};
+
+  void record_minute_before_month_end() {
+    reboot_machine(kMonthEnd - 8min - true_time);
+    start_host();
+    record_audited_minute();
+    run_for(kMonthEnd - 10s - true_time);
+  }
+
+  void run_without_replies(Duration duration) {
+    stop_servers(6);
+    run_for(duration);
+    servers.assign(6, {});
+  }
+};
+
+TEST_F(MonthEndStepTest, StepOfOneSecondWithoutAnAnnouncementContradictsEarlierAnswers) {
+  set_server_errors(6, -1s);
+  record_minute_before_month_end();
+  run_without_replies(25s);
+  run_for(1min);
+  EXPECT_EQ(audit_minute(Grade::kContradicted), 1min);
+}
+
+class AnnouncedLeapSecondTest : public MonthEndStepTest,
+                                public testing::WithParamInterface<std::tuple<int, Duration>> {};
+
+TEST_P(AnnouncedLeapSecondTest, IsNoStep) {
+  const auto [direction, outage_duration] = GetParam();
+  leap_second = {.leap_time = kMonthEnd, .direction = direction};
+  record_minute_before_month_end();
+  run_without_replies(outage_duration);
+  run_for(1min);
+  EXPECT_EQ(audit_minute(Grade::kProved), 1min);
+  EXPECT_EQ(get_duration(audit_history({}), Grade::kContradicted), 0s);
+}
+
+INSTANTIATE_TEST_SUITE_P(Outages, AnnouncedLeapSecondTest,
+                         testing::Combine(testing::Values(-1, 1),
+                                          testing::Values<Duration>(0s, 25s, 5min)));
+
+/// A second host, which runs through the same true times.
+class SecondHost : public LateEvidenceTest {
+ public:
+  void TestBody() override {}
+};
+
+/// The first host's time steps forward after 3 minutes.
+class WitnessTest : public LateEvidenceTest {
+ public:
+  void SetUp() override {
+    expected_error.reset();
+    witness.expected_error.reset();
+  }
+
+  /// Starts both hosts, and runs them up to the step.
+  void start_hosts() {
+    start_host();
+    witness.start_host();
+    period_ = {true_time + 30s, true_time + 90s};
+    run_for(3min);
+    witness.run_for(3min);
+  }
+
+  /// Returns the contradicted part of an early minute of the first host.
+  Duration audit_with_witness(Duration witness_duration = 5min) {
+    run_for(5min);
+    flush_history();
+    witness.run_for(witness_duration);
+    return witness.audit_beside_current_host(blocks, period_, Grade::kContradicted);
+  }
+
+  SecondHost witness;
+
+ private:
+  Period period_;
+};
+
+TEST_F(WitnessTest, HostWithTheSameServersShowsAFreeze) {
+  start_hosts();
+  freeze_machine(200ms);
+  EXPECT_EQ(audit_with_witness(), 0s);
+}
+
+TEST_F(WitnessTest, HostWithTheSameServersShowsARefusedFreeze) {
+  settings.guards.max_forward_jump = 2s;
+  start_hosts();
+  freeze_machine(5s);
+  EXPECT_EQ(audit_with_witness(), 0s);
+  ASSERT_TRUE(host->accept_time_jump("operator", read_counter()));
+  EXPECT_EQ(audit_with_witness(), 0s);
+}
+
+TEST_F(WitnessTest, HostThatReachesOtherServersShowsNoFreeze) {
+  set_server_errors(3, -200ms);
+  for (std::size_t index = 0; index < 3; ++index) {
+    servers[index + 3].is_reachable = witness.servers[index].is_reachable = false;
+  }
+  start_hosts();
+  set_server_errors(3, 0s);
+  EXPECT_EQ(audit_with_witness(), 1min);
+}
+
+TEST_F(WitnessTest, HostThatSharesOneSteadyVoteShowsNoFreeze) {
+  for (std::size_t index = 0; index < 6; ++index) {
+    settings.servers[index].group = witness.settings.servers[index].group =
+        std::to_string(index / 2);
+  }
+  witness.addresses[2] = "198.51.100.2:123";
+  witness.addresses[3] = "198.51.100.3:123";
+  set_server_errors(4, -200ms);
+  witness.set_server_errors(2, -200ms);
+  start_hosts();
+  set_server_errors(4, 0s);
+  witness.set_server_errors(2, 0s);
+  EXPECT_EQ(audit_with_witness(), 1min);
+}
+
+TEST_F(WitnessTest, HostWithoutAnExchangeAfterTheStepShowsNoFreeze) {
+  witness.settings.poll_interval = 16s;
+  set_server_errors(6, -200ms);
+  witness.set_server_errors(6, -200ms);
+  start_hosts();
+  set_server_errors(6, 0s);
+  witness.stop_servers(6);
+  EXPECT_EQ(audit_with_witness(40s), 1min);
+}
+
+TEST_F(StepEvidenceTest, DisproofAppliesToALaterUseOnAnotherHost) {
+  SecondHost first_host;
+  first_host.expected_error.reset();
+  first_host.declare_delays(145us);
+  first_host.start_host();
+  first_host.run_for(1min);
+  ASSERT_TRUE(first_host.is_alarm_active(AlarmKind::kDeclarationDisproved));
+  record_false_declarations();
+  flush_history();
+  EXPECT_EQ(first_host.audit_beside_current_host(blocks, {true_time - 2min, true_time - 1min},
+                                                 Grade::kContradicted),
+            1min);
+}
+
+TEST_F(StepEvidenceTest, DisproofAppliesToALaterUseAfterTheHostHasLostIt) {
+  record_false_declarations();
+  set_one_way_delay(100us);
+  run_for(1min);
+  set_reverse_delays(servers, 200us);
+  get_recorder().record_stop();
+  flush_history();
+  reboot_machine(1min);
+  disk = {};
+  start_host();
+  run_for(3min);
+  EXPECT_EQ(
+      get_duration(audit_history({true_time - 2min, true_time - 1min, 1ms}), Grade::kContradicted),
+      1min);
+}
+
+}  // namespace
+}  // namespace curlew
