@@ -64,21 +64,8 @@ std::vector<Period> DeclarationTracker::add_block(const HistoryBlock& block,
     if (server.declarations.min_delays == MinDelays{}) {
       continue;
     }
-    const auto is_same = [&server](const ServerRecord& previous) {
-      return is_same_declaration(previous, server);
-    };
-    // A disproof starts a block, and is written with the block before it. In the first block of a
-    // history it is therefore older than every answer, or a checkpoint has its uses.
-    if (server.is_declaration_disproved) {
-      disproved_servers_.push_back(server);
-      const auto previous = std::ranges::find_if(previous_servers, is_same);
-      const bool is_known = previous != previous_servers.end();
-      if (is_known || (block_count_ == 1 && !follows_lost_blocks_)) {
-        if (!is_known || (previous->address.empty() && !server.address.empty())) {
-          disproofs_.push_back(make_disproof(server));
-        }
-        continue;
-      }
+    if (server.is_declaration_disproved && add_earlier_disproof(server, previous_servers)) {
+      continue;
     }
     const std::size_t use_index = record_use(server, block, period);
     if (server.is_declaration_disproved) {
@@ -91,6 +78,24 @@ std::vector<Period> DeclarationTracker::add_block(const HistoryBlock& block,
     return check_interrupted_use(interrupted, block, period, overlaps);
   });
   return overlaps;
+}
+
+/// A disproof starts a block, and is written with the block before it. In the first block of a
+/// history it is therefore older than every answer, or a checkpoint has its uses.
+bool DeclarationTracker::add_earlier_disproof(const ServerRecord& server,
+                                              std::span<const ServerRecord> previous_servers) {
+  disproved_servers_.push_back(server);
+  const auto previous = std::ranges::find_if(previous_servers, [&](const ServerRecord& candidate) {
+    return is_same_declaration(candidate, server);
+  });
+  const bool is_known = previous != previous_servers.end();
+  if (!is_known && (block_count_ != 1 || follows_lost_blocks_)) {
+    return false;
+  }
+  if (!is_known || (previous->address.empty() && !server.address.empty())) {
+    disproofs_.push_back(make_disproof(server));
+  }
+  return true;
 }
 
 std::size_t DeclarationTracker::record_use(const ServerRecord& server, const HistoryBlock& block,

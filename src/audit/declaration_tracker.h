@@ -81,6 +81,10 @@ class DeclarationTracker {
     std::optional<UnixTime> deadline;
   };
 
+  /// Returns whether the disproof of `server` precedes the current block, whose predecessor had the
+  /// disproved `previous_servers`. It then ends no use.
+  bool add_earlier_disproof(const ServerRecord& server,
+                            std::span<const ServerRecord> previous_servers);
   /// Returns the index in `uses_` of the use that `server` continues, or else of a new one.
   std::size_t record_use(const ServerRecord& server, const HistoryBlock& block,
                          const Period& period);

@@ -84,32 +84,36 @@ Period find_affected_period(const ServerTenure& tenure, const ServerStep& step,
 
 FleetEvidence::FleetEvidence(std::span<const HostEvidence> hosts) {
   for (const HostEvidence& host : hosts) {
-    for (const ServerStep& step : host.steps) {
-      const auto is_witness = [&](const HostEvidence& other) {
-        return &other != &host &&
-               std::ranges::any_of(other.tenures, [&step](const ServerTenure& tenure) {
-                 return refutes_step(tenure, step);
-               });
-      };
-      if (std::ranges::any_of(hosts, is_witness)) {
-        refuted_steps_.insert(&step);
-      }
-    }
-    for (const ServerStep& step : host.steps) {
-      const bool has_refuted_partner =
-          step.partner_index && refuted_steps_.contains(&host.steps[*step.partner_index]);
-      const Period period =
-          has_refuted_partner ? Period{kAllTime.begin, step.interval.end} : step.doubted_period;
-      if (!refuted_steps_.contains(&step) && !period.is_empty()) {
-        steps_by_addresses_[step.servers.addresses].push_back({&host, &step, period});
-      }
-    }
+    add_steps(host, hosts);
     for (const DeclarationDisproof& disproof : host.disproofs) {
       for (const std::string& address : disproof.addresses) {
         if (!is_device_address(address)) {
           disproved_declarations_.emplace(address, disproof.declared_round_trip);
         }
       }
+    }
+  }
+}
+
+void FleetEvidence::add_steps(const HostEvidence& host, std::span<const HostEvidence> hosts) {
+  for (const ServerStep& step : host.steps) {
+    const auto is_witness = [&](const HostEvidence& other) {
+      return &other != &host &&
+             std::ranges::any_of(other.tenures, [&step](const ServerTenure& tenure) {
+               return refutes_step(tenure, step);
+             });
+    };
+    if (std::ranges::any_of(hosts, is_witness)) {
+      refuted_steps_.insert(&step);
+    }
+  }
+  for (const ServerStep& step : host.steps) {
+    const bool has_refuted_partner =
+        step.partner_index && refuted_steps_.contains(&host.steps[*step.partner_index]);
+    const Period period =
+        has_refuted_partner ? Period{kAllTime.begin, step.interval.end} : step.doubted_period;
+    if (!refuted_steps_.contains(&step) && !period.is_empty()) {
+      steps_by_addresses_[step.servers.addresses].push_back({&host, &step, period});
     }
   }
 }

@@ -91,6 +91,8 @@ class FleetEvidence {
     Period doubted_period;
   };
 
+  /// Adds the steps of `host`, as refuted if another of `hosts` shows that its servers were steady.
+  void add_steps(const HostEvidence& host, std::span<const HostEvidence> hosts);
   /// Returns whether `host` has recorded `step` too, and so has drawn its own conclusion.
   [[nodiscard]] bool has_recorded_step(const HostEvidence& host, const ServerStep& step) const;
 

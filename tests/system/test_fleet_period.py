@@ -385,7 +385,11 @@ def test_earlier_series_does_not_hide_an_unreadable_newest_file(tmp_path: Path) 
     [(4, 0, 10, 3), (4, 8, 10, 3), (4, 10, 10, 0), (4, 0, 210, 0), (1, 0, 10, 0)],
 )
 def test_damaged_end_of_a_boot_fails_earlier_answers_unless_a_backup_has_it(
-    tmp_path: Path, damaged_count: int, backup_count: int, begin_second: int, expected_exit_code: int
+    tmp_path: Path,
+    damaged_count: int,
+    backup_count: int,
+    begin_second: int,
+    expected_exit_code: int,
 ) -> None:
     """One damaged block is an append that a power loss tore."""
     blocks = make_blocks(0, 100)
