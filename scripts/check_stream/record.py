@@ -39,7 +39,7 @@ class Manifest(NamedTuple):
     data_size: int
     data_checksum: int
     event_count: int
-    # Each source's state, and each file's byte count and end offset. None may ever decrease.
+    # Each source's coverage, and each file's byte count and end offset. None may ever decrease.
     progress: dict[tuple[object, ...], tuple[int, ...]]
 
 
@@ -96,7 +96,7 @@ def decode_manifest(data: bytes) -> Manifest:
     buffer = ctypes.create_string_buffer(1 << 17)
     size = ZSTD.ZSTD_decompress(buffer, len(buffer), data[16:], len(data) - 16)
     fields = buffer.raw[:size]
-    if size < 0 or data[:16] != b"\x89CURLEWM" + struct.pack("<II", 1, zlib.crc32(fields)):
+    if size < 0 or data[:16] != b"\x89CURLEWM" + struct.pack("<II", 2, zlib.crc32(fields)):
         raise ValueError("invalid manifest")
     stream = io.BytesIO(fields)
 
@@ -114,8 +114,10 @@ def decode_manifest(data: bytes) -> Manifest:
             file_id = read_fields("QQ")
             read_string()
             manifest.progress[name, file_id] = read_fields("8xQQ8x")[::-1]
+            stream.read(16 * read_fields("I")[0] + 16)  # The skipped ranges, and two offsets.
         for _ in range(*read_fields("I")):
             read_string()
+        read_fields("QB")
     return manifest
 
 

@@ -97,7 +97,37 @@ Result<> BlockBuffer::fetch_blocks(std::span<NewBlocks> blocks) {
       storage_ = std::move(fetched.storage);
     }
   }
+  detect_replaced_files(blocks);
   return {};
+}
+
+void BlockBuffer::detect_replaced_files(std::span<NewBlocks> blocks) {
+  std::vector<NewBlocks*> failed_blocks;
+  std::deque<ListedRange> headers;
+  std::vector<RangeRequest> requests;
+  for (NewBlocks& file : blocks) {
+    if (!file.error.empty() && !file.is_file_gone && !file.has_timed_out) {
+      failed_blocks.push_back(&file);
+      headers.push_back({file.ranges.front().file, 0, sizeof(stamp_format::FileHeader)});
+      requests.push_back({file.source_index, &headers.back()});
+    }
+  }
+  if (requests.empty()) {
+    return;
+  }
+  const FetchedRanges fetched =
+      sources_.fetch_ranges(requests, requests.size() * sizeof(stamp_format::FileHeader),
+                            std::chrono::steady_clock::now() + timeout_, max_extension_);
+  for (std::size_t index = 0; index < requests.size(); ++index) {
+    const ListedFile& listed = headers[index].file;
+    if (ListedFile current; fetched.results[index] &&
+                            decode_file_header(*fetched.results[index], current.header) ==
+                                stamp_format::DecodeStatus::kOk &&
+                            current.get_id() != listed.get_id()) {
+      failed_blocks[index]->error = listed.name + ": the file is gone, and another has its name";
+      failed_blocks[index]->is_file_gone = true;
+    }
+  }
 }
 
 Result<> BlockBuffer::add_piece(const PieceRequest& request, std::span<const std::byte> bytes,

@@ -54,6 +54,8 @@ class BlockBuffer {
   };
 
   [[nodiscard]] std::deque<PieceRequest> select_batch(std::span<const NewBlocks> blocks) const;
+  /// A file whose blocks have failed is gone if its name now has another file's header.
+  void detect_replaced_files(std::span<NewBlocks> blocks);
   [[nodiscard]] Result<> add_piece(const PieceRequest& request, std::span<const std::byte> bytes,
                                    bool stays_in_memory, NewBlocks& blocks);
   [[nodiscard]] Result<> read_range(const File& file, std::uint64_t offset,

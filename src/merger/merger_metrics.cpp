@@ -16,10 +16,12 @@ void MergerCounters::add_outcome(const SliceJob& job, const SliceOutcome& outcom
     event_count += manifest.data.totals.event_count;
     byte_count += manifest.data.size;
   }
+  slice_counts.at(static_cast<std::size_t>(SourceState::kGap)) += outcome.has_new_gap ? 1 : 0;
   if (!outcome.was_merged && (!job.is_owner || manifest.revision == 1)) {
     ++copy_count;
   } else if (manifest.revision == 1) {
-    ++slice_counts.at(static_cast<std::size_t>(manifest.get_state()));
+    const SourceState state = manifest.get_state();
+    slice_counts.at(static_cast<std::size_t>(state)) += state != SourceState::kGap ? 1 : 0;
   } else {
     ++revision_count;
   }
@@ -59,11 +61,13 @@ void add_merger_metrics(const SliceScheduler& scheduler, const MergerCounters& c
   for (const auto& [kind, name] : {std::pair{JobKind::kNew, "new"},
                                    {JobKind::kRevision, "revision"},
                                    {JobKind::kCheck, "check"}}) {
-    list.add_sample("stream_queued_slices", "Slices to examine, including those of other mergers",
+    list.add_sample("stream_queued_slices",
+                    "Slices that are queued, running or retried, including those of other mergers",
                     scheduler.count_queued_slices(kind), {{"kind", name}});
   }
   for (const auto state : {SourceState::kMissing, SourceState::kGap, SourceState::kComplete}) {
-    list.add_sample("stream_slices_total", "First revisions that were merged here",
+    list.add_sample("stream_slices_total",
+                    "First revisions that were merged here; for gap, each one with a new gap",
                     counters.slice_counts.at(static_cast<std::size_t>(state)),
                     {{"state", std::string(get_slice_state_name(state))}});
   }

@@ -36,7 +36,7 @@ class PhaseTimes {
 
 /// Totals since the merger's start.
 struct MergerCounters {
-  std::array<std::uint64_t, 3> slice_counts{};  ///< First revisions, by SourceState.
+  std::array<std::uint64_t, 3> slice_counts{};  ///< First revisions by SourceState, and new gaps.
   std::uint64_t revision_count = 0;
   std::uint64_t copy_count = 0;
   std::uint64_t event_count = 0;

@@ -1,21 +1,20 @@
 #include "merger/merger_service.h"
 
 #include <condition_variable>
-#include <map>
 #include <thread>
 
-#include "common/duration_text.h"
 #include "common/system_clock.h"
 #include "common/time_text.h"
+#include "merger/condition_log.h"
 #include "merger/merger_metrics.h"
 #include "merger/slice_builder.h"
+#include "merger/stream_start.h"
 
 namespace curlew {
 namespace {
 
 using std::chrono::milliseconds;
 
-constexpr Duration kDefaultSliceLength = milliseconds{500};
 /// Writers sync when their watermarks pass a multiple of this.
 constexpr Duration kWatermarkStep = milliseconds{500};
 /// A writer's default watermark delay, its sync, and the publisher's interval.
@@ -25,8 +24,6 @@ constexpr std::size_t kExtraJobCount = 3;
 constexpr std::size_t kMaxBackgroundJobCount = 2;
 /// No slice waits for a poll. It may need a handshake, or queue behind the jobs' transfers.
 constexpr std::chrono::seconds kMinPollTimeout{5};
-/// During a larger outage, only the metrics name every source.
-constexpr std::size_t kMaxLoggedConditionCount = 100;
 constexpr milliseconds kTickInterval{10};
 constexpr milliseconds kPeerPollInterval{100};
 constexpr milliseconds kHeartbeatInterval{200};
@@ -52,39 +49,23 @@ class ThreadedMerger final : public MergerService {
   }
 
   Result<> start_threads() {
-    std::vector<std::string> locations;
-    locations.reserve(options_.sources.size());
-    for (const StreamSource& source : options_.sources) {
-      locations.push_back(source.location);
-    }
-    const std::size_t connection_size = SourceSet::estimate_connection_memory(locations);
-    if (connection_size > options_.max_memory_size / 2) {
-      return make_input_error("--max-memory-mib must be at least {} for {} sources, got {}",
-                              (2 * connection_size >> 20) + 1, locations.size(),
-                              options_.max_memory_size >> 20);
-    }
-    buffer_memory_size_ = options_.max_memory_size - connection_size;
-    CURLEW_ASSIGN_OR_RETURN(
-        source_set_, SourceSet::create(locations, {.credentials = options_.credentials,
-                                                   .thread_count = options_.thread_count,
-                                                   .max_cache_size = buffer_memory_size_ / 8}));
-    observations_.emplace(options_.sources, *source_set_, store_);
-    CURLEW_ASSIGN_OR_RETURN(peers_, MergerSet::create(options_.merger_locations,
-                                                      options_.credentials, options_.merger_index));
-    CURLEW_RETURN_IF_ERROR(settle_settings(peers_->fetch_statuses(std::nullopt)));
+    CURLEW_RETURN_IF_ERROR(load_stream());
     create_scheduler();
     CURLEW_RETURN_IF_ERROR(poll_peers());
-    CURLEW_RETURN_IF_ERROR(load_observations());
+    for (std::size_t index = 0; index < options_.merger_locations.size(); ++index) {
+      fetch_observations(index);
+    }
     CURLEW_RETURN_IF_ERROR(advance_time());
-    CURLEW_RETURN_IF_ERROR(publish_status());
-    start_timer(kTickInterval, &ThreadedMerger::advance_time);
-    start_timer(kPeerPollInterval, &ThreadedMerger::poll_peers);
-    start_timer(kHeartbeatInterval, &ThreadedMerger::publish_status);
-    start_timer(kRetentionInterval, &ThreadedMerger::apply_retention);
-    start_timer(kObservationInterval, &ThreadedMerger::exchange_observations);
+    // On a full disk, writes fail until the retention has run, which needs the watermarks.
+    const bool has_started = start_heartbeats().has_value();
     // Concurrent jobs would each open their own connection to every source.
     CURLEW_RETURN_IF_ERROR(poll_sources());
     CURLEW_RETURN_IF_ERROR(advance_time());
+    CURLEW_RETURN_IF_ERROR(apply_retention());
+    if (!has_started) {
+      CURLEW_RETURN_IF_ERROR(start_heartbeats());
+    }
+    start_timer(kRetentionInterval, &ThreadedMerger::apply_retention);
     start_timer(kPeerPollInterval, &ThreadedMerger::poll_sources);
     for (std::size_t index = 0; index < job_count_; ++index) {
       threads_.emplace_back([this] { run_jobs(); });
@@ -110,43 +91,65 @@ class ThreadedMerger final : public MergerService {
   }
 
  private:
-  struct PeerSources {
-    std::optional<std::uint64_t> run_id;
-    std::vector<StreamSource> sources;  ///< Those that differ from this merger's.
-  };
-
-  /// Takes what the options leave open from the output directory, or else from the peers.
-  Result<> settle_settings(const std::vector<MergerSet::Status>& statuses) {
-    CURLEW_ASSIGN_OR_RETURN(const auto stored, store_.read_settings());
-    const auto peer = std::ranges::find(statuses, true, &MergerSet::Status::has_value);
-    const SliceGrid default_grid = stored ? stored->grid
-                                   : peer != statuses.end()
-                                       ? (*peer)->grid
-                                       : SliceGrid{kDefaultSliceLength.count()};
-    settings_.grid =
-        options_.slice_length ? SliceGrid{options_.slice_length->count()} : default_grid;
-    settings_.sources = options_.sources;
-    settings_.first_slice = settings_.grid.get_slice_index(options_.from_ns.value_or(
-        stored ? stored->grid.get_interval(stored->first_slice).begin_ns : read_time_ns()));
-    if (stored) {
-      CURLEW_RETURN_IF_ERROR(check_settings_change(*stored, settings_));
-      settings_.first_slice = std::min(settings_.first_slice, stored->first_slice);
-    } else if (peer != statuses.end() && default_grid != settings_.grid) {
-      return make_input_error("--slice-length is {}, but merger {} has slices of {}",
-                              format_duration(Duration{settings_.grid.length_ns}),
-                              peer - statuses.begin(),
-                              format_duration(Duration{default_grid.length_ns}));
+  /// Writes nothing, so a refused start changes nothing.
+  Result<> load_stream() {
+    CURLEW_ASSIGN_OR_RETURN(peers_, MergerSet::create(options_.merger_locations,
+                                                      options_.credentials, options_.merger_index));
+    const std::int64_t now_ns = read_time_ns();
+    CURLEW_ASSIGN_OR_RETURN(FoundStream found, find_stream(options_, store_, *peers_, now_ns));
+    grid_ = found.start.options.grid;
+    CURLEW_RETURN_IF_ERROR(create_source_set());
+    CURLEW_RETURN_IF_ERROR(load_observations());
+    if (!found.has_first_slice) {
+      found.start.options.first_slice =
+          choose_first_slice(*source_set_, options_.sources.size(), grid_, now_ns);
     }
-    return store_.write_settings(settings_);
+    CURLEW_ASSIGN_OR_RETURN(tracker_, SettingsTracker::start_run(found.start, found.peer_settings));
+    return {};
+  }
+
+  Result<> create_source_set() {
+    SourceSetOptions set_options{
+        .credentials = options_.credentials,
+        .thread_count = options_.thread_count,
+        .poll_interval_ns = std::max(grid_.length_ns, kWatermarkStep.count())};
+    std::vector<std::string> locations;
+    locations.reserve(options_.sources.size());
+    for (const StreamSource& source : options_.sources) {
+      locations.push_back(source.location);
+      set_options.names.push_back(source.name);
+    }
+    const std::size_t connection_size = SourceSet::estimate_connection_memory(locations);
+    if (connection_size > options_.max_memory_size / 2) {
+      return make_input_error("--max-memory-mib must be at least {} for {} sources, got {}",
+                              (2 * connection_size >> 20) + 1, locations.size(),
+                              options_.max_memory_size >> 20);
+    }
+    buffer_memory_size_ = options_.max_memory_size - connection_size;
+    set_options.max_cache_size = buffer_memory_size_ / 8;
+    CURLEW_ASSIGN_OR_RETURN(source_set_, SourceSet::create(locations, set_options));
+    observations_.emplace(options_.sources, *source_set_, store_);
+    return {};
+  }
+
+  /// Starts no thread if a write fails.
+  Result<> start_heartbeats() {
+    CURLEW_RETURN_IF_ERROR(observations_->save_observations());
+    CURLEW_RETURN_IF_ERROR(publish_status());
+    start_timer(kTickInterval, &ThreadedMerger::advance_time);
+    start_timer(kPeerPollInterval, &ThreadedMerger::poll_peers);
+    start_timer(kHeartbeatInterval, &ThreadedMerger::publish_status);
+    start_timer(kObservationInterval, &ThreadedMerger::exchange_observations);
+    return {};
   }
 
   void create_scheduler() {
     const auto status = read_stream_record<MergerStatus>(store_.get_directory() / kStatusFileName);
     scheduler_.emplace(
         SchedulerOptions{
-            .grid = settings_.grid,
-            .slices = {settings_.first_slice,
-                       settings_.grid.get_slices({0, options_.to_ns.value_or(kStreamLimit)}).end},
+            .grid = grid_,
+            .slices = {tracker_->get_settings().first_slice,
+                       grid_.get_slices({0, options_.to_ns.value_or(kStreamLimit)}).end},
             .merger_index = options_.merger_index,
             .merger_count = static_cast<std::uint32_t>(options_.merger_locations.size()),
             .copy_count = options_.copy_count,
@@ -158,8 +161,11 @@ class ThreadedMerger final : public MergerService {
             .max_background_job_count = kMaxBackgroundJobCount,
             .resumed_slice = status && *status ? (*status)->next_slice : 0},
         options_.sources.size());
+    for (std::size_t index = 0; index < options_.sources.size(); ++index) {
+      scheduler_->set_source_end(index, options_.sources[index].lifetime.end_ns);
+    }
     context_ = {.sources = options_.sources,
-                .grid = settings_.grid,
+                .grid = grid_,
                 .merger_index = options_.merger_index,
                 .store = &store_,
                 .peers = peers_.get(),
@@ -193,71 +199,74 @@ class ThreadedMerger final : public MergerService {
     }
   }
 
-  /// Logs a change of a condition. An empty `problem` means that there is none. A permanent one
-  /// needs the operator, so it is logged even after another problem. Requires `mutex_`.
-  void report_condition(const std::string& subject, const std::string& problem,
-                        bool is_permanent = false) {
-    bool has_changed = false;
-    if (problem.empty()) {
-      has_changed = failing_subjects_.erase(subject) != 0;
-    } else if (failing_subjects_.contains(subject)) {
-      has_changed = is_permanent && !std::exchange(failing_subjects_[subject], true);
-    } else if (failing_subjects_.size() < kMaxLoggedConditionCount) {
-      has_changed = failing_subjects_.emplace(subject, is_permanent).second;
-    }
-    if (has_changed) {
-      options_.log_message(fmt::format("{}: {}", subject, problem.empty() ? "recovered" : problem));
-    }
-  }
-
   Result<> advance_time() {
     const std::scoped_lock lock(mutex_);
+    tracker_->update_scheduler(*scheduler_);
     scheduler_->advance_time(read_time_ns());
     job_condition_.notify_one();
     return {};
   }
 
-  /// Reads the sources of each run of a peer once. The scheduler checks all slices for a new run.
-  Result<> compare_sources(std::size_t merger_index, std::uint64_t run_id) {
-    PeerSources& peer = peer_sources_[merger_index];
-    if (peer.run_id == run_id) {
+  /// Reads a peer's settings once for each of their versions. `status` is null if it has none.
+  Result<> fetch_settings(std::size_t merger_index, const MergerStatus* status) {
+    const auto version = status != nullptr ? std::pair(status->run_id, status->settings_count)
+                                           : std::pair<std::uint64_t, std::uint64_t>{};
+    if (settings_versions_[merger_index] == version) {
       return {};
     }
-    CURLEW_ASSIGN_OR_RETURN(StreamSettings settings, peers_->fetch_settings(merger_index));
+    const Result<StreamSettings> settings = peers_->fetch_settings(merger_index);
+    if (!settings && status != nullptr) {
+      return tl::unexpected(settings.error());
+    }
+    settings_versions_[merger_index] = version;
     const std::scoped_lock lock(mutex_);
-    peer = {run_id, list_differing_sources(options_.sources, std::move(settings.sources))};
-    report_condition(
-        fmt::format("sources of merger {}", merger_index),
-        peer.sources.empty()
-            ? ""
-            : fmt::format("its line for {} is not in this merger's --sources, so slices may wait "
-                          "for that source",
-                          peer.sources.front().name));
+    tracker_->observe_peer(merger_index,
+                           settings && settings->grid == grid_ ? &*settings : nullptr);
+    tracker_->update_scheduler(*scheduler_);
+    const SourceRecord* record =
+        tracker_->get_settings().table.find_differing_record(options_.sources);
+    log_.report_condition("--sources",
+                          record == nullptr
+                              ? ""
+                              : fmt::format("the stream has another line for {}, so slices "
+                                            "may wait for that source",
+                                            record->name));
     return {};
   }
 
   Result<> poll_peers() {
-    std::vector<MergerSet::Status> statuses = peers_->poll_statuses(settings_.grid);
+    std::vector<MergerSet::Status> statuses = peers_->poll_statuses(grid_);
+    std::vector<bool> has_run(statuses.size(), true);
     for (std::size_t index = 0; index < statuses.size(); ++index) {
       if (MergerSet::Status& status = statuses[index]; status) {
-        status = compare_sources(index, status->run_id).map([&status] { return *status; });
+        status = fetch_settings(index, &*status).map([&status] { return *status; });
+      } else if (has_run[index] = peers_->has_run(index); !has_run[index]) {
+        CURLEW_RETURN_IF_ERROR(fetch_settings(index, nullptr));
       }
     }
     const std::scoped_lock lock(mutex_);
+    tracker_->update_scheduler(*scheduler_);
+    const StreamSettings& settings = tracker_->get_settings();
+    log_.report_condition("past slices",
+                          settings.unconfirmed_end_slice <= settings.first_slice
+                              ? ""
+                              : "they wait until a peer answers, because only the peers know which "
+                                "sources the stream has had");
     for (std::size_t index = 0; index < statuses.size(); ++index) {
       if (index == options_.merger_index) {
         continue;
       }
       const MergerSet::Status& status = statuses[index];
-      scheduler_->observe_peer(index, status ? &*status : nullptr);
-      report_condition(fmt::format("merger {}", index),
-                       !status ? status.error().message
-                       : !scheduler_->is_compatible(index, *status)
-                           ? fmt::format("it runs as merger {} of {}, so its slices are taken over",
-                                         status->merger_index, status->merger_count)
-                       : !scheduler_->is_available(index)
-                           ? "it has stopped or lost its sources, so its slices are taken over"
-                           : "");
+      scheduler_->observe_peer(index, status ? &*status : nullptr, has_run[index]);
+      log_.report_condition(
+          fmt::format("merger {}", index),
+          !status ? status.error().message
+          : !scheduler_->is_compatible(index, *status)
+              ? fmt::format("it runs as merger {} of {}, so its slices are taken over",
+                            status->merger_index, status->merger_count)
+          : !scheduler_->is_available(index)
+              ? "it has stopped or lost its sources, so its slices are taken over"
+              : "");
     }
     return {};
   }
@@ -271,8 +280,8 @@ class ThreadedMerger final : public MergerService {
       observations_->add_observations(*observations);
     }
     const std::scoped_lock lock(mutex_);
-    report_condition(fmt::format("observations of merger {}", merger_index),
-                     observations ? "" : observations.error().message);
+    log_.report_condition(fmt::format("observations of merger {}", merger_index),
+                          observations ? "" : observations.error().message);
   }
 
   /// Precedes the first listing.
@@ -286,10 +295,7 @@ class ThreadedMerger final : public MergerService {
     } else {
       return tl::unexpected(stored.error());
     }
-    for (std::size_t index = 0; index < options_.merger_locations.size(); ++index) {
-      fetch_observations(index);
-    }
-    return observations_->save_observations();
+    return {};
   }
 
   Result<> exchange_observations() {
@@ -318,38 +324,57 @@ class ThreadedMerger final : public MergerService {
       const Result<SourceListing>& listing = listings[position];
       const std::size_t index = indexes[position];
       if (!listing || !scheduler_->get_sources()[index].is_reachable) {
-        report_condition("source " + options_.sources[index].name,
-                         listing ? "" : listing.error().message,
-                         !listing && listing.error().kind == ErrorKind::kBadInput);
+        log_.report_condition("source " + options_.sources[index].name,
+                              listing ? "" : listing.error().message,
+                              !listing && listing.error().kind == ErrorKind::kBadInput);
       }
       scheduler_->observe_source(index, listing ? &*listing : nullptr);
     }
   }
 
+  /// Requires `status_mutex_`.
+  Result<> save_settings() {
+    std::unique_lock lock(mutex_);
+    const std::uint64_t change_count = tracker_->get_change_count();
+    if (change_count == saved_change_count_) {
+      return {};
+    }
+    StreamSettings settings = tracker_->get_settings();
+    lock.unlock();
+    CURLEW_RETURN_IF_ERROR(store_.write_settings(settings));
+    // The retention moves the first slice all the time, and the peers need not read that.
+    saved_settings_.first_slice = settings.first_slice;
+    settings_count_ += settings != saved_settings_ ? 1 : 0;
+    saved_settings_ = std::move(settings);
+    saved_change_count_ = change_count;
+    return {};
+  }
+
   Result<> publish_status() {
     const std::scoped_lock status_lock(status_mutex_);
     std::unique_lock lock(mutex_);
-    const MergerStatus status = scheduler_->update_status();
+    MergerStatus status = scheduler_->update_status();
+    tracker_->set_first_slice(std::min(status.first_slice, tracker_->get_settings().first_slice));
+    status.is_refilling = tracker_->get_settings().is_refilling;
     lock.unlock();
-    if (status.first_slice < settings_.first_slice) {
-      settings_.first_slice = status.first_slice;
-      CURLEW_RETURN_IF_ERROR(store_.write_settings(settings_));
-    }
+    CURLEW_RETURN_IF_ERROR(save_settings());
+    status.settings_count = settings_count_;
     return store_.write_status(status);
   }
 
   Result<> apply_retention() {
-    std::unique_lock lock(mutex_);
-    const std::int64_t first_slice = scheduler_->get_oldest_used_slice();
-    lock.unlock();
     if (!options_.retention) {
       return {};
     }
-    // A longer retention must not make a later run take the removed slices for lost.
-    if (const std::scoped_lock status_lock(status_mutex_); first_slice > settings_.first_slice) {
-      settings_.first_slice = first_slice;
-      CURLEW_RETURN_IF_ERROR(store_.write_settings(settings_));
-    }
+    std::unique_lock status_lock(status_mutex_);
+    std::unique_lock lock(mutex_);
+    const std::int64_t first_slice = scheduler_->get_oldest_used_slice();
+    tracker_->set_first_slice(std::max(first_slice, tracker_->get_settings().first_slice));
+    lock.unlock();
+    // A longer retention must not make a later run take the removed slices for lost. If the disk is
+    // full, the next status repeats this write.
+    std::ignore = save_settings();
+    status_lock.unlock();
     return store_.remove_expired_slices(first_slice);
   }
 
@@ -361,9 +386,6 @@ class ThreadedMerger final : public MergerService {
         job_condition_.wait(lock);
         continue;
       }
-      for (const PeerSources& peer : peer_sources_) {
-        std::ranges::copy(peer.sources, std::back_inserter(job->peer_sources));
-      }
       // At the live edge, one slice may still be merged while the next is retrieved.
       const std::size_t new_count = scheduler_->count_running_jobs(JobKind::kNew);
       merge_queue_.set_backlog(new_count > 2 ? new_count : 1);
@@ -371,13 +393,18 @@ class ThreadedMerger final : public MergerService {
       PhaseTimes phase_times;
       const Result<SliceOutcome> outcome = [&] {
         SliceBuilder builder(context_, *job, phase_times);
-        return update_slice(*job, options_.sources, builder);
+        Result<SliceOutcome> result = update_slice(*job, options_.sources, builder);
+        // One bad sector must neither stop the merger, nor count as damage.
+        return result || !builder.has_read_error()
+                   ? result
+                   : SliceOutcome{.needs_retry = true, .warnings = {result.error().message}};
       }();
       lock.lock();
       counters_.phase_times.add_times(phase_times);
       stop_on_error(outcome);
       if (outcome) {
         scheduler_->finish_job(*job, *outcome);
+        tracker_->observe_outcome(*job, *outcome);
         report_outcome(*job, *outcome);
       }
       if (outcome && outcome->stored_manifest) {
@@ -397,12 +424,12 @@ class ThreadedMerger final : public MergerService {
     }
     for (const SourceOutcome& source : outcome.sources) {
       const auto& progress = scheduler_->get_sources()[source.source_index];
-      const bool has_recovered = !failing_subjects_.empty() && progress.waiting_slices.is_empty() &&
+      const bool has_recovered = log_.has_failing_subject() && progress.waiting_slices.is_empty() &&
                                  progress.retry_delay_ns == 0;
       if (source.was_contacted && progress.is_reachable &&
           (!source.error.empty() || has_recovered)) {
-        report_condition("blocks of source " + options_.sources[source.source_index].name,
-                         source.error);
+        log_.report_condition("blocks of source " + options_.sources[source.source_index].name,
+                              source.error);
       }
     }
   }
@@ -417,21 +444,29 @@ class ThreadedMerger final : public MergerService {
   std::unique_ptr<MergerSet> peers_;
   MergeQueue merge_queue_{static_cast<int>(options_.thread_count)};
   std::atomic<std::uint64_t> pending_fetch_size_ = 0;
+  SliceGrid grid_;
   BuilderContext context_;
 
-  std::mutex status_mutex_;  ///< Guards the status file and `settings_`. Precedes `mutex_`.
-  StreamSettings settings_;
+  /// The run and the `settings_count` of each peer's last settings. Only poll_peers() uses it.
+  std::vector<std::optional<std::pair<std::uint64_t, std::uint64_t>>> settings_versions_{
+      options_.merger_locations.size()};
+
+  /// Guards the files of the status and the settings, and the three members below. Precedes
+  /// `mutex_`.
+  std::mutex status_mutex_;
+  StreamSettings saved_settings_;
+  std::uint64_t saved_change_count_ = 0;
+  std::uint64_t settings_count_ = 0;
 
   std::mutex mutex_;  ///< Guards the members below.
   std::condition_variable job_condition_;
   std::condition_variable timer_condition_;
   std::optional<SliceScheduler> scheduler_;
-  /// Only poll_peers() changes it.
-  std::vector<PeerSources> peer_sources_{options_.merger_locations.size()};
+  std::optional<SettingsTracker> tracker_;
   bool is_stopping_ = false;
   Result<> result_;
   MergerCounters counters_;
-  std::map<std::string, bool> failing_subjects_;  ///< True once a permanent problem is logged.
+  ConditionLog log_{options_.log_message};
   std::vector<std::jthread> threads_;
 };
 

@@ -21,6 +21,7 @@ struct MergerOptions {
   std::optional<std::int64_t> from_ns;   ///< Likewise, or else now.
   std::optional<std::int64_t> to_ns;
   std::optional<Duration> retention;
+  std::int64_t accepted_reboot_end_ns = 0;  ///< As in SourceTable.
   Duration seal_timeout = std::chrono::milliseconds{1500};
   Duration source_timeout = std::chrono::seconds{1};
   Duration takeover_timeout = std::chrono::seconds{3};

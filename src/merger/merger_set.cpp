@@ -85,6 +85,7 @@ Result<std::unique_ptr<MergerSet>> MergerSet::create(const std::vector<std::stri
 void MergerSet::set_status(Merger& merger, Result<std::optional<MergerStatus>> status) {
   const std::scoped_lock lock(mutex_);
   merger.has_request = false;
+  merger.has_run = !status || status->has_value();
   if (!status) {
     merger.status = tl::unexpected(status.error());
   } else if (!*status) {
@@ -137,6 +138,11 @@ std::vector<MergerSet::Status> MergerSet::fetch_statuses(std::optional<SliceGrid
     std::this_thread::sleep_for(std::chrono::milliseconds{2});
   }
   return get_statuses(grid);
+}
+
+bool MergerSet::has_run(std::size_t merger_index) {
+  const std::scoped_lock lock(mutex_);
+  return mergers_[merger_index].has_run;
 }
 
 template <typename Record>

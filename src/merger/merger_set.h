@@ -31,6 +31,9 @@ class MergerSet {
   /// Returns the latest results without a request.
   [[nodiscard]] std::vector<Status> get_statuses(std::optional<SliceGrid> grid);
 
+  /// Returns false if the latest answer of the merger's location is that it has no status.
+  [[nodiscard]] bool has_run(std::size_t merger_index);
+
   [[nodiscard]] Result<StreamSettings> fetch_settings(std::size_t merger_index);
   [[nodiscard]] Result<StreamObservations> fetch_observations(std::size_t merger_index);
 
@@ -52,6 +55,7 @@ class MergerSet {
     bool is_remote = false;
     bool is_own = false;
     bool has_request = false;
+    bool has_run = true;
     Status status = make_failure("no status yet");
   };
 

@@ -13,9 +13,7 @@ namespace curlew {
 // Argument-dependent lookup finds these through the format's namespace.
 namespace stream_record {
 
-template <typename Record>
-constexpr std::uint32_t kVersion =
-    std::same_as<Record, SliceManifest> || std::same_as<Record, MergerStatus> ? 2 : 1;
+constexpr std::uint32_t kVersion = 2;
 
 struct Format : FixedWidthFormat {
   using ElementCount = std::uint32_t;
@@ -85,16 +83,41 @@ void visit_fields(MaybeConst<StreamSource> auto& source, auto& visitor) {
   visitor(source.name, source.lifetime);
 }
 
+void visit_fields(MaybeConst<SourceRecord> auto& record, auto& visitor) {
+  visitor(record.name, record.edit_number, record.line_lifetime, record.lifetimes,
+          record.is_retired, record.first_covered_ns, record.overruns);
+}
+
 void visit_fields(MaybeConst<StreamSettings> auto& settings, auto& visitor) {
   visitor(settings.grid.length_ns, settings.first_slice, settings.sources);
+  if constexpr (kIsVersion1<decltype(visitor)>) {
+    for (const StreamSource& line : settings.sources) {
+      // It must override the line of a peer that has missed the `from` or the `to`.
+      const bool is_edited = line.lifetime != StreamInterval{0, kStreamLimit};
+      settings.table.records.push_back({.name = line.name,
+                                        .edit_number = is_edited ? 2U : 1U,
+                                        .line_lifetime = line.lifetime,
+                                        .lifetimes = {line.lifetime}});
+    }
+  } else {
+    visitor(settings.table.records, settings.table.accepted_reboot_end_ns, settings.merger_count,
+            settings.copy_count, settings.unconfirmed_end_slice, settings.is_refilling);
+  }
 }
 
 void visit_fields(MaybeConst<ObservedListing> auto& listing, auto& visitor) {
   visitor(listing.index_id, listing.run_id, listing.sequence_number);
 }
 
+void visit_fields(MaybeConst<ObservedBoot> auto& boot, auto& visitor) {
+  visitor(boot.boot_key, boot.max_time_ns);
+}
+
 void visit_fields(MaybeConst<StreamObservations::Source> auto& source, auto& visitor) {
   visitor(source.name, source.observations.listings, source.observations.rejected_index_ids);
+  if constexpr (!kIsVersion1<decltype(visitor)>) {
+    visitor(source.observations.boots);
+  }
 }
 
 void visit_fields(MaybeConst<StreamObservations> auto& observations, auto& visitor) {
@@ -138,7 +161,10 @@ bool is_valid(const MergerStatus& status) {
 
 bool is_valid(const StreamSettings& settings) {
   return is_valid_slice(settings.grid, settings.first_slice) &&
-         is_strictly_sorted(settings.sources, &StreamSource::name);
+         is_strictly_sorted(settings.sources, &StreamSource::name) &&
+         is_strictly_sorted(settings.table.records, &SourceRecord::name) &&
+         std::ranges::none_of(settings.table.records,
+                              [](const SourceRecord& record) { return record.lifetimes.empty(); });
 }
 
 bool is_valid(const StreamObservations& observations) {
@@ -166,7 +192,7 @@ Bytes encode_stream_record(const Record& record) {
   }
   Bytes bytes(stream_record::kMagic<Record>.begin(), stream_record::kMagic<Record>.end());
   ByteWriter writer(bytes);
-  writer.write_number(stream_record::kVersion<Record>);
+  writer.write_number(stream_record::kVersion);
   writer.write_number(compute_crc32(fields));
   writer.write_bytes(ByteView(frame).first(size));
   return bytes;
@@ -185,9 +211,9 @@ Result<Record> decode_stream_record(ByteView bytes, std::string_view name) {
     Bytes fields(size);
     if (ZSTD_decompress(fields.data(), size, frame.data(), frame.size()) == size &&
         compute_crc32(fields) == checksum) {
-      if (version > stream_record::kVersion<Record>) {
+      if (version > stream_record::kVersion) {
         return make_failure("{} has version {}, but this release reads only up to version {}", name,
-                            version, stream_record::kVersion<Record>);
+                            version, stream_record::kVersion);
       }
       Record record;
       ByteReader reader(fields);

@@ -16,12 +16,6 @@ constexpr std::chrono::milliseconds kWatermarkPollInterval{40};
 /// A backlog lists many slices from one listing.
 constexpr std::chrono::seconds kMaxListingAge{2};
 
-/// Returns the `source` column of a file's events.
-std::string get_writer_name(const std::string& source_name, const std::string& file_name) {
-  const std::optional<RotatedFileName> name = parse_rotated_path(file_name);
-  return source_name + '/' + (name ? name->writer_path.string() : file_name);
-}
-
 SourceFileKey identify_file(const SliceSource& file) {
   return {file.source.substr(0, file.source.find('/')),
           {file.header.writer_id, file.header.file_index}};
@@ -35,9 +29,13 @@ Result<RevisionList> SliceBuilder::fetch_revisions() {
   if (!manifest) {
     // Only a revision that is certainly damaged may be replaced without being included.
     if (manifest.error().kind == ErrorKind::kFailure) {
+      has_read_error_ = true;
       return tl::unexpected(manifest.error());
     }
     list.warnings.push_back(manifest.error().message);
+    list.lost_manifest = read_stream_record<SliceManifest>(context_.store->get_directory() /
+                                                           get_manifest_name(job_.slice_index))
+                             .value_or(std::nullopt);
   } else if (*manifest && (*manifest)->interval != job_.interval) {
     return make_input_error("{} has slices of another length",
                             context_.store->get_directory().string());
@@ -54,8 +52,11 @@ Result<std::string> SliceBuilder::load_data(const StoredRevision& revision) {
   const SliceData& data = revision.manifest.data;
   if (revision.is_local) {
     const auto path = context_.store->get_directory() / get_data_name(job_.slice_index, data);
-    CURLEW_ASSIGN_OR_RETURN(const FileDescriptor file, open_file(path, O_RDONLY));
-    return read_data_file(file, path, data, [](stamp_format::Bytes) { return Result<>{}; });
+    Result<std::string> problem = open_file(path, O_RDONLY).and_then([&](const auto& file) {
+      return read_data_file(file, path, data, [](stamp_format::Bytes) { return Result<>{}; });
+    });
+    has_read_error_ = !problem;
+    return problem;
   }
   CURLEW_ASSIGN_OR_RETURN(TemporaryData file, context_.store->create_temporary_data());
   const auto append_bytes = [&file](stamp_format::Bytes bytes) { return file.append_bytes(bytes); };
@@ -137,7 +138,8 @@ Result<std::optional<MergedData>> SliceBuilder::merge_revision(std::span<const M
     if (blocks[index].end_offset != 0) {
       const ListedFile& file = blocks[index].ranges.front().file;
       request.inputs.push_back(
-          {.source = get_writer_name(context_.sources[blocks[index].source_index].name, file.name),
+          {.source = blocks[index].source_name + '/' +
+                     get_source_path(file.name, file.header.file_number).string(),
            .path = file.name,
            .header = file.header,
            .reference = file.reference,
@@ -150,12 +152,23 @@ Result<std::optional<MergedData>> SliceBuilder::merge_revision(std::span<const M
     return std::nullopt;
   }
   std::deque<SliceReader> readers;
+  std::map<SourceFileKey, const std::string*> stored_names;
   for (const MergeBase& base : bases) {
     CURLEW_ASSIGN_OR_RETURN(SliceReader reader, open_base(base.manifest->data));
     PreviousRevision& previous = request.previous.emplace_back();
     previous.reader = &readers.emplace_back(std::move(reader));
     for (const SliceSource& file : previous.reader->get_directory().files) {
       previous.includes_file.push_back(std::ranges::binary_search(base.files, identify_file(file)));
+      if (previous.includes_file.back()) {
+        stored_names.emplace(identify_file(file), &file.source);
+      }
+    }
+  }
+  // A file that was renamed keeps the `source` column of its earlier events in the slice.
+  for (SliceInput& input : request.inputs) {
+    if (const auto name = stored_names.find(identify_file({input.source, input.header}));
+        name != stored_names.end()) {
+      input.source = *name->second;
     }
   }
   CURLEW_ASSIGN_OR_RETURN(TemporaryData output, context_.store->create_temporary_data());

@@ -47,6 +47,9 @@ class SliceBuilder final : public SliceIo {
                                                    std::span<NewBlocks> blocks) override;
   Result<> store_revision(const SliceManifest& manifest) override;
 
+  /// Returns whether the error that has ended the job is a failed read of the local revision.
+  [[nodiscard]] bool has_read_error() const { return has_read_error_; }
+
  private:
   [[nodiscard]] bool is_about_to_complete(const Result<SourceListing>& listing) const;
   [[nodiscard]] Result<SliceReader> open_base(const SliceData& data) const;
@@ -55,6 +58,7 @@ class SliceBuilder final : public SliceIo {
   const SliceJob& job_;
   PhaseTimes& phase_times_;
   bool has_revision_ = false;
+  bool has_read_error_ = false;
   /// Downloaded and merged data, by SliceData::id.
   std::map<std::uint64_t, TemporaryData> temporary_data_;
 };

@@ -2,12 +2,13 @@
 
 #include <algorithm>
 
+#include "merger/slice_membership.h"
+
 namespace curlew {
 namespace {
 
 constexpr std::int64_t kSecondNs = 1'000'000'000;
 constexpr std::int64_t kMaxTimeStepNs = kSecondNs / 2;
-constexpr std::int64_t kMaxClockLeadNs = 60 * kSecondNs;
 constexpr std::int64_t kMinRetryDelayNs = kSecondNs / 4;
 constexpr std::int64_t kMaxRetryDelayNs = 8 * kSecondNs;
 constexpr std::int64_t kPeerRetryDelayNs = 2 * kSecondNs;
@@ -43,12 +44,52 @@ SliceScheduler::SliceScheduler(const SchedulerOptions& options, std::size_t sour
               .first_slice = options.slices.begin,
               .copy_count = options.copy_count},
       peers_(options.merger_count),
-      sources_(source_count),
-      max_watermark_ns_(options.grid.get_interval(options.slices.begin).begin_ns) {}
+      sources_(source_count) {}
 
-std::int64_t SliceScheduler::get_first_retained_slice() const {
-  return options_.grid.get_slice_index(std::min(now_ns_.value_or(0), max_watermark_ns_) -
-                                       options_.retention_ns);
+void SliceScheduler::set_table(std::shared_ptr<const SourceTable> table, bool has_new_edit) {
+  table_ = std::move(table);
+  if (has_new_edit) {
+    ++edit_count_;
+    get_queue(JobKind::kCheck).insert_range(get_released_slices());
+    // The checks find the slices that still wait.
+    lacks_unlisted_source_ = false;
+    for (SourceProgress& source : sources_) {
+      source.waiting_slices.erase_range({0, kStreamLimit});
+    }
+  }
+}
+
+void SliceScheduler::set_source_end(std::size_t source_index, std::int64_t end_ns) {
+  sources_[source_index].end_ns = end_ns;
+}
+
+void SliceScheduler::withhold_slices(std::int64_t end_slice) {
+  if (const std::int64_t previous_end = std::exchange(withheld_end_, end_slice);
+      end_slice < previous_end && now_ns_) {
+    get_queue(JobKind::kNew).insert_range({start_slice_, std::min(previous_end, released_end_)});
+    get_queue(JobKind::kCheck).insert_range(get_released_slices());
+  }
+}
+
+std::int64_t SliceScheduler::examine_watermarks(std::int64_t now_ns) {
+  std::int64_t max_watermark_ns = options_.grid.get_interval(status_.first_slice).begin_ns;
+  std::vector<std::int64_t> watermarks_ns;
+  for (const SourceProgress& source : sources_) {
+    if (source.listing && source.listing->watermark_ns > 0) {
+      max_watermark_ns = std::clamp(source.listing->watermark_ns, max_watermark_ns, kStreamLimit);
+      if (source.is_reachable && options_.retention_ns != kStreamLimit) {
+        watermarks_ns.push_back(source.listing->watermark_ns);
+      }
+    }
+  }
+  if (!watermarks_ns.empty()) {
+    const auto median = watermarks_ns.begin() + std::ssize(watermarks_ns) / 2;
+    std::ranges::nth_element(watermarks_ns, median);
+    first_retained_slice_ =
+        std::max(first_retained_slice_,
+                 options_.grid.get_slice_index(std::min(now_ns, *median) - options_.retention_ns));
+  }
+  return max_watermark_ns;
 }
 
 SliceRange SliceScheduler::get_released_slices() const {
@@ -81,9 +122,10 @@ void SliceScheduler::advance_time(std::int64_t now_ns) {
   }
   elapsed_ns_ += std::clamp<std::int64_t>(now_ns - now_ns_.value_or(now_ns), 0, kMaxTimeStepNs);
   now_ns_ = now_ns;
-  status_.first_slice = std::max(status_.first_slice, get_first_retained_slice());
+  const std::int64_t max_watermark_ns = examine_watermarks(now_ns);
+  status_.first_slice = std::max(status_.first_slice, first_retained_slice_);
   const std::int64_t due_ns =
-      std::min(now_ns - options_.start_delay_ns, max_watermark_ns_ + kMaxClockLeadNs);
+      std::min(now_ns - options_.start_delay_ns, max_watermark_ns + kMaxClockLeadNs);
   const std::int64_t due_end = std::min(
       grid.get_slice_index(due_ns - due_ns % options_.watermark_step_ns), options_.slices.end);
   get_queue(JobKind::kNew).insert_range({released_end_, due_end});
@@ -138,14 +180,16 @@ void SliceScheduler::update_availability() {
   }
 }
 
-void SliceScheduler::observe_peer(std::size_t merger_index, const MergerStatus* status) {
+void SliceScheduler::observe_peer(std::size_t merger_index, const MergerStatus* status,
+                                  bool has_run) {
   Peer& peer = peers_[merger_index];
+  peer.has_run = has_run;
   const bool was_reachable = std::exchange(peer.is_reachable, status != nullptr);
   if (status == nullptr) {
     return;
   }
   // A merger with an empty disk thus learns where the stream starts.
-  if (const std::int64_t first_slice = std::max(status->first_slice, get_first_retained_slice());
+  if (const std::int64_t first_slice = std::max(status->first_slice, first_retained_slice_);
       first_slice < status_.first_slice) {
     get_queue(JobKind::kCheck)
         .insert_range({first_slice, std::min(status_.first_slice, released_end_)});
@@ -174,11 +218,10 @@ void SliceScheduler::observe_source(std::size_t source_index, const SourceListin
   SourceProgress& source = sources_[source_index];
   source.contact_time_ns = elapsed_ns_;
   status_.reachable_source_count += (listing != nullptr ? 1 : 0) - (source.is_reachable ? 1 : 0);
-  source.is_reachable = listing != nullptr;
+  const bool was_reachable = std::exchange(source.is_reachable, listing != nullptr);
   if (listing == nullptr) {
     return;
   }
-  max_watermark_ns_ = std::clamp(listing->watermark_ns, max_watermark_ns_, kStreamLimit);
   const SourceListing* previous = source.listing.get();
   if (previous == nullptr || previous->version.index_id != listing->version.index_id) {
     get_queue(JobKind::kCheck).insert_range(get_released_slices());
@@ -186,6 +229,7 @@ void SliceScheduler::observe_source(std::size_t source_index, const SourceListin
              std::pair(previous->version.late_change_count, previous->watermark_ns)) {
     return;  // A concurrent request has overtaken this one.
   } else {
+    queue_unannounced_changes(source, *listing, was_reachable);
     for (const LateChange& change : listing->late_changes) {
       if (change.number > previous->version.late_change_count) {
         const SliceRange slices = options_.grid.get_slices(change.interval);
@@ -202,7 +246,31 @@ void SliceScheduler::observe_source(std::size_t source_index, const SourceListin
   summary->watermark_ns = listing->watermark_ns;
   summary->max_time_ns = listing->max_time_ns;
   summary->late_changes = listing->late_changes;
+  summary->boots = listing->boots;
+  summary->unproved_gaps = listing->unproved_gaps;
   source.listing = std::move(summary);
+}
+
+void SliceScheduler::queue_unannounced_changes(const SourceProgress& source,
+                                               const SourceListing& listing, bool was_reachable) {
+  const SourceListing& previous = *source.listing;
+  const auto queue_interval = [this](const StreamInterval& interval) {
+    const SliceRange slices = options_.grid.get_slices(interval);
+    get_queue(JobKind::kRevision).insert_range({slices.begin, std::min(slices.end, released_end_)});
+  };
+  // No slice waits for events after the source's `to`.
+  if (const StreamInterval overrun{
+          was_reachable ? std::max(source.end_ns, previous.watermark_ns) : source.end_ns,
+          get_event_end_ns(listing)};
+      overrun.begin_ns < overrun.end_ns &&
+      (!was_reachable || listing.watermark_ns != previous.watermark_ns)) {
+    queue_interval(overrun);
+  }
+  for (const StreamInterval& gap : previous.unproved_gaps) {
+    if (std::ranges::count(listing.unproved_gaps, gap) == 0) {
+      queue_interval(gap);
+    }
+  }
 }
 
 void SliceScheduler::release_waiting_slices(SourceProgress& source, std::int64_t now_ns) {
@@ -273,7 +341,7 @@ std::int64_t SliceScheduler::choose_checked_slice() {
 
 std::optional<std::int64_t> SliceScheduler::take_slice(JobKind kind) {
   SliceSet& queue = get_queue(kind);
-  queue.erase_range({0, status_.first_slice});
+  queue.erase_range({0, std::max(status_.first_slice, withheld_end_)});
   std::vector<std::int64_t> running_slices;
   std::optional<std::int64_t> taken_slice;
   while (!taken_slice && !queue.is_empty()) {
@@ -318,13 +386,16 @@ std::optional<SliceJob> SliceScheduler::start_job() {
                  .interval = options_.grid.get_interval(*slice),
                  .kind = kind,
                  .is_owner = get_rank(*slice) == 0,
-                 .is_revision_deferred = *slice >= first_deferred_slice_};
+                 .is_revision_deferred = *slice >= first_deferred_slice_,
+                 .table = table_,
+                 .edit_count = edit_count_};
     // Waiting is cheaper than merging the slice twice, and adds little to the delay of a late one.
     job.max_extension_ns =
         std::max<std::int64_t>(now_ns_.value_or(0) - job.interval.end_ns - kMaxLiveAgeNs, 0) / 2;
     const bool is_live = kind == JobKind::kNew && job.max_extension_ns == 0;
     for (std::size_t index = 0; job.is_owner && index < sources_.size(); ++index) {
-      job.sources.push_back({sources_[index].listing, is_live && sources_[index].is_slow});
+      const SourceProgress& source = sources_[index];
+      job.sources.push_back({source.listing, is_live && source.is_slow, source.is_reachable});
     }
     return job;
   }
@@ -340,10 +411,14 @@ void SliceScheduler::finish_job(const SliceJob& job, const SliceOutcome& outcome
   if (outcome.needs_retry) {
     retried_slices_.insert_range(slice);
   }
+  // After an edit of the table, a check of this slice is already queued.
+  const bool is_current = job.edit_count == edit_count_;
+  lacks_unlisted_source_ = lacks_unlisted_source_ || (is_current && outcome.lacks_unlisted_source);
   for (const SourceOutcome& result : outcome.sources) {
     SourceProgress& source = sources_[result.source_index];
-    if (!result.version ||
-        (source.listing && has_changed(*source.listing, *result.version, job.interval))) {
+    if (is_current &&
+        (!result.version ||
+         (source.listing && has_changed(*source.listing, *result.version, job.interval)))) {
       if (source.waiting_slices.is_empty()) {
         source.partial_retry_time_ns =
             std::max(source.partial_retry_time_ns, elapsed_ns_ + kMaxRetryDelayNs);
@@ -380,7 +455,7 @@ std::int64_t SliceScheduler::get_next_slice() const {
 }
 
 std::int64_t SliceScheduler::get_oldest_used_slice() const {
-  return std::min(status_.first_slice,
+  return std::min(first_retained_slice_,
                   running_jobs_.empty() ? kStreamLimit : running_jobs_.begin()->first);
 }
 
@@ -388,22 +463,43 @@ const MergerStatus& SliceScheduler::update_status() {
   ++status_.heartbeat_count;
   status_.next_slice = get_next_slice();
   status_.is_finished = is_finished();
+  status_.has_pending_work = has_pending_work();
   return status_;
+}
+
+bool SliceScheduler::has_pending_work() const {
+  return !running_jobs_.empty() || !retried_slices_.is_empty() || lacks_unlisted_source_ ||
+         withheld_end_ > status_.first_slice ||
+         !std::ranges::all_of(queues_, &SliceSet::is_empty) ||
+         !std::ranges::all_of(sources_, &SliceSet::is_empty, &SourceProgress::waiting_slices);
 }
 
 bool SliceScheduler::is_finished() const {
   const auto has_finished = [this](const Peer& peer) {
     return &peer == &peers_[options_.merger_index] || !peer.is_available ||
-           (peer.status && peer.status->next_slice >= options_.slices.end);
+           (peer.status && peer.status->next_slice >= options_.slices.end &&
+            !peer.status->has_pending_work);
   };
-  return released_end_ >= options_.slices.end && running_jobs_.empty() &&
-         retried_slices_.is_empty() && std::ranges::all_of(queues_, &SliceSet::is_empty) &&
-         std::ranges::all_of(sources_, &SliceSet::is_empty, &SourceProgress::waiting_slices) &&
+  return released_end_ >= options_.slices.end && !has_pending_work() &&
          std::ranges::all_of(peers_, has_finished);
 }
 
+bool SliceScheduler::has_checked_all_slices() const {
+  const auto has_answered = [this](const Peer& peer) {
+    return &peer == &peers_[options_.merger_index] || peer.is_reachable || !peer.has_run;
+  };
+  return now_ns_ && count_queued_slices(JobKind::kCheck) == 0 &&
+         std::ranges::all_of(peers_, has_answered);
+}
+
 std::int64_t SliceScheduler::count_queued_slices(JobKind kind) const {
-  return queues_[static_cast<int>(kind)].count_slices();
+  std::int64_t count = queues_[static_cast<int>(kind)].count_slices() +
+                       static_cast<std::int64_t>(count_running_jobs(kind));
+  if (kind == JobKind::kCheck) {
+    count += retried_slices_.count_slices() +
+             std::max<std::int64_t>(withheld_end_ - status_.first_slice, 0);
+  }
+  return count;
 }
 
 }  // namespace curlew

@@ -15,6 +15,9 @@
 // Invariant: sources that lag by under five minutes cause one revision of a slice together. It is
 // deferred until each of them has passed the slice or has stopped advancing.
 //
+// Invariant: a slice expires only by its age, according to both the system clock and the sources'
+// current watermarks.
+//
 // Scheduling affects only when and where a revision is made, and never what it has.
 
 namespace curlew {
@@ -43,10 +46,14 @@ struct SchedulerOptions {
 /// Decides which slice to update next, without I/O. Not thread-safe.
 class SliceScheduler {
  public:
+  /// No slice is started that is this far ahead of every source's watermark.
+  static constexpr std::int64_t kMaxClockLeadNs = 60'000'000'000;
+
   struct SourceProgress {
     std::shared_ptr<const SourceListing> listing;  ///< The latest one, without ranges; or null.
     bool is_reachable = false;
     bool is_slow = false;  ///< Its last transfer timed out, so live slices do not wait for it.
+    std::int64_t end_ns = kStreamLimit;  ///< The `to` of its line.
     SliceSet waiting_slices{16};
     // These are values of `elapsed_ns_`.
     std::int64_t contact_time_ns = -kStreamLimit;
@@ -58,10 +65,16 @@ class SliceScheduler {
 
   SliceScheduler(const SchedulerOptions& options, std::size_t source_count);
 
+  /// Gives the following jobs `table`. After an edit, all slices are checked.
+  void set_table(std::shared_ptr<const SourceTable> table, bool has_new_edit);
+  void set_source_end(std::size_t source_index, std::int64_t end_ns);
+  /// Starts no job for a slice before `end_slice`, until a later call lowers it.
+  void withhold_slices(std::int64_t end_slice);
+
   /// `now_ns` is the system clock. Report each peer once before the first call.
   void advance_time(std::int64_t now_ns);
-  /// `status` is null if the peer is unreachable.
-  void observe_peer(std::size_t merger_index, const MergerStatus* status);
+  /// `status` is null if the peer is unreachable, or has answered that it has never run.
+  void observe_peer(std::size_t merger_index, const MergerStatus* status, bool has_run = true);
   /// `listing` is null if the source is unreachable.
   void observe_source(std::size_t source_index, const SourceListing* listing);
 
@@ -73,13 +86,15 @@ class SliceScheduler {
 
   /// Each call is a heartbeat.
   [[nodiscard]] const MergerStatus& update_status();
-  /// Returns whether all mergers have stored the last slice, and nothing is left to revise here.
+  /// Returns whether all mergers have stored the last slice, and none has anything left to revise.
   [[nodiscard]] bool is_finished() const;
+  /// Returns whether each slice has been compared with the revisions of every peer that has run.
+  [[nodiscard]] bool has_checked_all_slices() const;
 
   [[nodiscard]] const std::vector<SourceProgress>& get_sources() const { return sources_; }
   [[nodiscard]] bool is_available(std::size_t index) const { return peers_[index].is_available; }
   [[nodiscard]] bool is_reachable(std::size_t index) const { return peers_[index].is_reachable; }
-  /// Includes the slices of other mergers.
+  /// Includes running, retried and withheld slices, and those of other mergers.
   [[nodiscard]] std::int64_t count_queued_slices(JobKind kind) const;
   [[nodiscard]] std::size_t count_running_jobs(JobKind kind) const;
   [[nodiscard]] std::int64_t get_next_slice() const;
@@ -95,13 +110,19 @@ class SliceScheduler {
   struct Peer {
     std::optional<MergerStatus> status;  ///< The last one that was read.
     bool is_reachable = false;
+    bool has_run = true;
     bool is_available = true;  ///< Its slices are left to it.
     std::int64_t heartbeat_time_ns = 0;
     std::int64_t progress_time_ns = 0;
   };
 
   [[nodiscard]] SliceSet& get_queue(JobKind kind) { return queues_[static_cast<int>(kind)]; }
-  [[nodiscard]] std::int64_t get_first_retained_slice() const;
+  /// Raises `first_retained_slice_`, and returns the highest watermark.
+  std::int64_t examine_watermarks(std::int64_t now_ns);
+  [[nodiscard]] bool has_pending_work() const;
+  /// Queues the slices that `listing` may change although it has no late change for them.
+  void queue_unannounced_changes(const SourceProgress& source, const SourceListing& listing,
+                                 bool was_reachable);
   [[nodiscard]] SliceRange get_released_slices() const;
   /// Returns how many slices before a merger's next one a takeover or a restart treats as new.
   [[nodiscard]] std::int64_t count_recent_slices() const;
@@ -128,8 +149,11 @@ class SliceScheduler {
   std::int64_t swept_slice_ = kStreamLimit;
   bool is_sweep_turn_ = true;
   std::optional<std::int64_t> now_ns_;
-  /// Of any source. It keeps a wrong system clock from expiring slices, or sealing future ones.
-  std::int64_t max_watermark_ns_;
+  std::int64_t first_retained_slice_ = 0;
+  std::int64_t withheld_end_ = 0;
+  std::uint64_t edit_count_ = 0;
+  bool lacks_unlisted_source_ = false;  ///< Some slice does, according to `table_`.
+  std::shared_ptr<const SourceTable> table_ = std::make_shared<SourceTable>();
   /// Advances with the system clock, but not across a step of it or a pause of this process.
   std::int64_t elapsed_ns_ = 0;
   std::int64_t retry_time_ns_ = 0;

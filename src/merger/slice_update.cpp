@@ -1,9 +1,11 @@
 #include "merger/slice_update.h"
 
 #include <algorithm>
+#include <map>
 #include <set>
 
-#include "stamp_format/file_name.h"
+#include "merger/file_update.h"
+#include "merger/slice_membership.h"
 
 namespace curlew {
 namespace {
@@ -12,21 +14,16 @@ namespace {
 /// many requests.
 constexpr std::size_t kMinRefreshedVersionCount = 16;
 
-std::uint64_t count_bytes_before(std::span<const ListedRange> ranges, std::uint64_t offset) {
-  std::uint64_t byte_count = 0;
-  for (const ListedRange& range : ranges) {
-    byte_count += std::clamp(offset, range.begin_offset, range.end_offset) - range.begin_offset;
-  }
-  return byte_count;
-}
+/// What the earlier attempts of a job could not read.
+struct FailedInputs {
+  std::set<std::pair<std::size_t, std::uint64_t>> data;  ///< The merger's index, and SliceData::id.
+  std::map<StampFileId, std::string> replaced_files;     ///< With the error.
+};
 
-/// Returns whether `listing` has blocks before a merged offset that were not merged. That happens
-/// only if the source had a gap, and was then repaired.
-bool has_skipped_blocks(const MergedSource& source, const SourceListing& listing) {
-  return std::ranges::any_of(source.files, [&listing](const MergedFile& file) {
-    const auto ranges = std::ranges::equal_range(
-        listing.ranges, file.id, {}, [](const ListedRange& range) { return range.file.get_id(); });
-    return count_bytes_before(ranges, file.end_offset) > file.byte_count;
+bool overlaps_gap(const StreamInterval& slice, const SourceListing& listing,
+                  std::int64_t accepted_end_ns) {
+  return std::ranges::any_of(listing.unproved_gaps, [&](const StreamInterval& gap) {
+    return gap.end_ns > accepted_end_ns && gap.overlaps(slice);
   });
 }
 
@@ -34,8 +31,12 @@ bool has_skipped_blocks(const MergedSource& source, const SourceListing& listing
 class SliceUpdate {
  public:
   SliceUpdate(const SliceJob& job, std::span<const StreamSource> sources, SliceIo& io,
-              std::vector<StoredRevision> revisions)
-      : job_(job), sources_(sources), io_(io), revisions_(std::move(revisions)) {
+              std::vector<StoredRevision> revisions, FailedInputs& failed_inputs)
+      : job_(job),
+        sources_(sources),
+        io_(io),
+        revisions_(std::move(revisions)),
+        failed_inputs_(failed_inputs) {
     manifest_.interval = job.interval;
     for (const StoredRevision& revision : revisions_) {
       join_sources(manifest_, revision.manifest.sources);
@@ -44,40 +45,71 @@ class SliceUpdate {
     manifest_.revision = std::max<std::uint64_t>(manifest_.revision, 1);
   }
 
-  /// Returns the revision whose data could not be read, or null once `outcome` is final.
-  Result<const StoredRevision*> run_attempt(SliceOutcome& outcome) {
-    if (revisions_.empty() && !job_.is_owner) {
-      return nullptr;
+  /// Leaves a gap for each event of `lost` that no other revision or source has.
+  void require_events(const SliceManifest& lost) {
+    std::vector<MergedSource> sources;
+    for (const MergedSource& source : lost.sources) {
+      sources.push_back({.name = source.name, .membership = source.membership});
+      for (const MergedFile& file : source.files) {
+        if (file.event_count != 0 || file.has_gap()) {
+          sources.back().files.push_back(
+              {.id = file.id,
+               .name = file.name,
+               .required_end_offset = file.has_gap() ? file.required_end_offset : file.end_offset});
+        }
+      }
     }
-    const std::vector<MergeBase> bases = select_bases();
+    join_sources(manifest_, sources);
+    manifest_.revision = std::max(manifest_.revision, lost.revision + 1);
+  }
+
+  /// Returns false if an input has failed, so that another attempt must do without it.
+  Result<bool> run_attempt(SliceOutcome& outcome) {
+    if (revisions_.empty() && !job_.is_owner) {
+      return true;
+    }
+    bases_ = select_bases();
     if (job_.is_owner) {
       list_new_blocks();
     }
-    const bool needs_merge = bases.size() != 1 || !blocks_.empty();
+    const bool needs_merge = bases_.size() != 1 || !blocks_.empty();
     for (const StoredRevision& revision : revisions_) {
-      if (std::ranges::count(bases, &revision.manifest, &MergeBase::manifest) != 0 &&
+      if (std::ranges::count(bases_, &revision.manifest, &MergeBase::manifest) != 0 &&
           (needs_merge || !revision.is_local)) {
         CURLEW_ASSIGN_OR_RETURN(std::string problem, io_.load_data(revision));
         if (!problem.empty()) {
           outcome.warnings.push_back(std::move(problem));
-          return &revision;
+          failed_inputs_.data.emplace(revision.merger_index, revision.manifest.data.id);
+          return false;
         }
       }
     }
     std::optional<MergedData> merged;
     if (needs_merge) {
-      CURLEW_ASSIGN_OR_RETURN(merged, io_.merge_revision(bases, blocks_));
+      CURLEW_ASSIGN_OR_RETURN(merged, io_.merge_revision(bases_, blocks_));
     }
-    manifest_.data = merged ? merged->data : bases.front().manifest->data;
+    if (!check_replaced_files(merged.has_value())) {
+      return false;
+    }
+    manifest_.data = merged ? merged->data : bases_.front().manifest->data;
     record_blocks(merged);
-    record_states();
+    for (std::size_t position = 0; position < listings_.size(); ++position) {
+      if (listings_[position]) {
+        record_listing(get_outcome(listed_indexes_[position]), *listings_[position]);
+      }
+    }
+    if (job_.is_owner) {
+      settle_members(job_, sources_, manifest_, outcome);
+      outcome.has_new_gap = has_new_gap();
+      std::ranges::for_each(outcomes_, std::bind_front(&SliceUpdate::end_needless_wait, this));
+    }
     outcome.sources = std::move(outcomes_);
     outcome.was_merged = merged.has_value();
     if (needs_storing()) {
       CURLEW_RETURN_IF_ERROR(io_.store_revision(manifest_));
       outcome.stored_manifest = std::move(manifest_);
     }
-    return nullptr;
+    return true;
   }
 
  private:
@@ -93,12 +125,15 @@ class SliceUpdate {
     }
     for (const MergedSource& source : manifest_.sources) {
       for (const MergedFile& file : source.files) {
-        std::ranges::find_if(bases, [&](const MergeBase& base) {
+        const auto has_file = [&](const MergeBase& base) {
           const MergedSource* base_source = base.manifest->find_source(source.name);
           const MergedFile* base_file =
               base_source != nullptr ? base_source->find_file(file.id) : nullptr;
           return base_file != nullptr && std::is_eq(base_file->compare_merged_bytes(file));
-        })->files.push_back({source.name, file.id});
+        };
+        if (file.end_offset != 0) {
+          std::ranges::find_if(bases, has_file)->files.push_back({source.name, file.id});
+        }
       }
     }
     if (bases.size() > 1) {
@@ -115,106 +150,161 @@ class SliceUpdate {
     return *std::ranges::lower_bound(outcomes_, source_index, {}, &SourceOutcome::source_index);
   }
 
-  /// Ends the wait for the sources that no merger lists for this slice any more.
-  void settle_unexpected_sources() {
-    for (MergedSource& source : manifest_.sources) {
-      if (source.coverage != SourceState::kMissing) {
-        continue;
-      }
-      // The lifetime in a source's line states that it has no events at other times.
-      bool is_listed = false;
-      bool is_expected = false;
-      const auto add_line = [&](const StreamSource& line) {
-        is_listed |= line.name == source.name;
-        is_expected |= line.name == source.name && line.lifetime.overlaps(job_.interval);
-      };
-      std::ranges::for_each(
-          std::ranges::equal_range(sources_, source.name, {}, &StreamSource::name), add_line);
-      std::ranges::for_each(job_.peer_sources, add_line);
-      if (!is_expected) {
-        source.coverage = is_listed ? SourceState::kComplete : SourceState::kGap;
-      }
+  /// Returns whether a listing may add something to `source`.
+  bool is_stale(const MergedSource& source, const SourceListing* listing) const {
+    if (source.coverage == SourceState::kMissing ||
+        std::ranges::any_of(source.files, &MergedFile::has_gap)) {
+      return true;
     }
+    if (listing == nullptr) {
+      return false;
+    }
+    // An unproved gap ends without a change on the host.
+    const auto follows_slice = [this](const HostBoot& boot) {
+      return boot.unclosed_watermark_ns != stamp_format::kNoTimeNs &&
+             boot.first_watermark_ns > job_.interval.begin_ns;
+    };
+    return has_changed(*listing, source.version, job_.interval) ||
+           (source.coverage == SourceState::kGap &&
+            std::ranges::any_of(listing->boots, follows_slice) &&
+            !overlaps_gap(job_.interval, *listing, job_.table->accepted_reboot_end_ns));
   }
 
   /// Returns the sources of which the slice may lack something, and that are not skipped.
   std::vector<std::size_t> select_stale_sources() {
-    std::vector<MergedSource> expected_sources;
-    for (std::size_t index = 0; index < sources_.size(); ++index) {
-      if (sources_[index].lifetime.overlaps(job_.interval)) {
-        expected_sources.push_back({.name = sources_[index].name});
-        outcomes_.push_back({.source_index = index});
-      }
-    }
-    for (const StreamSource& source : job_.peer_sources) {
-      if (source.lifetime.overlaps(job_.interval)) {
-        expected_sources.push_back({.name = source.name});
-      }
-    }
-    std::ranges::sort(expected_sources, {}, &MergedSource::name);
-    join_sources(manifest_, expected_sources);
     std::vector<std::size_t> stale_indexes;
-    for (SourceOutcome& outcome : outcomes_) {
-      const MergedSource& source = get_source(sources_[outcome.source_index].name);
-      const auto& [listing, is_skipped] = job_.sources[outcome.source_index];
-      if (source.coverage != SourceState::kMissing &&
-          !(listing && has_changed(*listing, source.version, job_.interval))) {
+    for (const std::size_t index : select_members(job_, sources_, !revisions_.empty(), manifest_)) {
+      SourceOutcome& outcome = outcomes_.emplace_back(SourceOutcome{.source_index = index});
+      const MergedSource& source = get_source(sources_[index].name);
+      if (!is_stale(source, job_.sources[index].listing.get())) {
         outcome.version = source.version;
-      } else if (!is_skipped && (!job_.is_revision_deferred || revisions_.empty())) {
-        stale_indexes.push_back(outcome.source_index);
+      } else if (!job_.sources[index].is_skipped &&
+                 (!job_.is_revision_deferred || revisions_.empty())) {
+        stale_indexes.push_back(index);
       }
     }
     return stale_indexes;
   }
 
   void list_new_blocks() {
-    settle_unexpected_sources();
     listed_indexes_ = select_stale_sources();
     listings_ = io_.list_sources(listed_indexes_);
+    for (const MergedSource& source : manifest_.sources) {
+      for (const MergedFile& file : source.files) {
+        if (file.end_offset != 0 && !listings_.empty()) {
+          holders_.emplace(file.id, &source.name);
+        }
+      }
+    }
     for (std::size_t position = 0; position < listings_.size(); ++position) {
-      const std::size_t source_index = listed_indexes_[position];
-      get_outcome(source_index).was_contacted = true;
+      SourceOutcome& outcome = get_outcome(listed_indexes_[position]);
+      outcome.was_contacted = true;
       if (!listings_[position]) {
-        get_outcome(source_index).error = listings_[position].error().message;
+        outcome.error = listings_[position].error().message;
         continue;
       }
-      const MergedSource& source = get_source(sources_[source_index].name);
       SourceListing& listing = *listings_[position];
-      listing.has_gap = listing.has_gap || has_skipped_blocks(source, listing);
-      for (ListedRange& range : listing.ranges) {
-        const MergedFile* file = source.find_file(range.file.get_id());
-        range.begin_offset = std::max(range.begin_offset, file != nullptr ? file->end_offset : 0);
-        if (range.begin_offset >= range.end_offset) {
-          continue;
-        }
-        if (blocks_.empty() || blocks_.back().source_index != source_index ||
-            blocks_.back().ranges.back().file.get_id() != range.file.get_id()) {
-          blocks_.push_back({.source_index = source_index});
-        }
-        blocks_.back().ranges.push_back(std::move(range));
+      for (auto first = listing.ranges.begin(); first != listing.ranges.end();) {
+        const auto end = std::find_if(first, listing.ranges.end(), [&](const ListedRange& range) {
+          return range.file.get_id() != first->file.get_id();
+        });
+        select_blocks(outcome, listing, {std::exchange(first, end), end});
       }
     }
   }
 
+  /// `ranges` are those of one file. It keeps the source name that it has in the slice.
+  void select_blocks(SourceOutcome& outcome, SourceListing& listing,
+                     std::span<ListedRange> ranges) {
+    const StampFileId id = ranges.front().file.get_id();
+    if (const auto [other, is_new] = listed_ends_.emplace(id, ranges.back().end_offset); !is_new) {
+      if (other->second < ranges.back().end_offset) {
+        record_unread_blocks(outcome, ranges.front().file.name + ": another source lists it too");
+      }
+      return;
+    }
+    NewBlocks blocks{.source_index = outcome.source_index,
+                     .source_name = sources_[outcome.source_index].name};
+    if (const auto holder = holders_.find(id);
+        holder != holders_.end() && find_merged_file(blocks.source_name, id) == nullptr) {
+      blocks.source_name = *holder->second;
+    }
+    const MergedFile* file = find_merged_file(blocks.source_name, id);
+    std::uint64_t begin_offset = file != nullptr ? file->end_offset : 0;
+    if (file != nullptr && has_restored_blocks(*file, ranges)) {
+      if (const auto failure = failed_inputs_.replaced_files.find(id);
+          failure != failed_inputs_.replaced_files.end()) {
+        record_unread_blocks(outcome, failure->second);
+      } else if (can_replace_file(*file, ranges, listing)) {
+        replaced_ends_.emplace(id, std::exchange(begin_offset, 0));
+        for (MergeBase& base : bases_) {
+          std::erase(base.files, SourceFileKey{blocks.source_name, id});
+        }
+      } else {
+        listing.has_gap = true;
+      }
+    }
+    for (ListedRange& range : ranges) {
+      range.begin_offset = std::max(range.begin_offset, begin_offset);
+      if (range.begin_offset < range.end_offset) {
+        blocks.ranges.push_back(std::move(range));
+      }
+    }
+    if (!blocks.ranges.empty()) {
+      blocks.losses = listing.losses;
+      blocks_.push_back(std::move(blocks));
+    }
+  }
+
+  const MergedFile* find_merged_file(std::string_view source_name, const StampFileId& id) {
+    const MergedFile* file = get_source(source_name).find_file(id);
+    return file != nullptr && file->end_offset != 0 ? file : nullptr;
+  }
+
+  void record_unread_blocks(SourceOutcome& outcome, std::string error) {
+    outcome.error = std::move(error);
+    unread_indexes_.insert(outcome.source_index);
+  }
+
+  /// Returns whether each file that was merged from its start has reached its previous end.
+  bool check_replaced_files(bool is_merged) {
+    const std::size_t previous_count = failed_inputs_.replaced_files.size();
+    for (const NewBlocks& blocks : blocks_) {
+      if (const auto replaced = replaced_ends_.find(blocks.ranges.front().file.get_id());
+          replaced != replaced_ends_.end() &&
+          (!is_merged || blocks.end_offset < replaced->second)) {
+        failed_inputs_.replaced_files.emplace(replaced->first, describe_error(blocks));
+      }
+    }
+    return failed_inputs_.replaced_files.size() == previous_count;
+  }
+
+  static std::string describe_error(const NewBlocks& blocks) {
+    return blocks.error.empty() ? "some blocks were not merged" : blocks.error;
+  }
+
   void record_blocks(const std::optional<MergedData>& merged) {
     for (const NewBlocks& blocks : blocks_) {
-      const ListedRange& first_range = blocks.ranges.front();
-      if (merged && blocks.end_offset > first_range.begin_offset) {
-        MergedFile& file =
-            get_source(sources_[blocks.source_index].name).get_file(first_range.file.get_id());
-        if (file.end_offset == 0) {
-          file.name = get_final_file_name(first_range.file.name);
-          file.begin_offset = first_range.begin_offset;
+      const StampFileId id = blocks.ranges.front().file.get_id();
+      if (merged && blocks.end_offset > blocks.ranges.front().begin_offset) {
+        MergedFile& file = get_source(blocks.source_name).get_file(id);
+        if (replaced_ends_.contains(id)) {
+          file = {.id = id,
+                  .required_end_offset = file.required_end_offset,
+                  .checked_end_offset = file.checked_end_offset};
         }
-        file.end_offset = blocks.end_offset;
-        file.required_end_offset = std::max(file.required_end_offset, file.end_offset);
-        file.byte_count += count_bytes_before(blocks.ranges, blocks.end_offset);
+        add_merged_blocks(file, blocks.ranges, blocks.end_offset, blocks.losses);
       }
       if (!merged || blocks.end_offset < blocks.ranges.back().end_offset) {
         SourceOutcome& outcome = get_outcome(blocks.source_index);
-        outcome.error = blocks.error.empty() ? "some blocks were not merged" : blocks.error;
+        outcome.error = describe_error(blocks);
         outcome.has_timed_out = outcome.has_timed_out || blocks.has_timed_out;
-        if (!blocks.is_file_gone) {
+        if (blocks.is_file_gone) {
+          MergedFile& file = get_source(sources_[blocks.source_index].name).get_file(id);
+          file.name =
+              file.name.empty() ? get_final_file_name(blocks.ranges[0].file.name) : file.name;
+          require_bytes(file, blocks.ranges.back().end_offset);
+        } else {
           unread_indexes_.insert(blocks.source_index);
         }
       }
@@ -226,32 +316,56 @@ class SliceUpdate {
     }
   }
 
-  void record_states() {
-    for (std::size_t position = 0; position < listings_.size(); ++position) {
-      SourceOutcome& outcome = get_outcome(listed_indexes_[position]);
-      if (!listings_[position] || unread_indexes_.contains(outcome.source_index)) {
-        continue;
-      }
-      const SourceListing& listing = *listings_[position];
-      MergedSource& source = get_source(sources_[outcome.source_index].name);
-      if (!outcome.error.empty()) {
-        // A listed file is gone. Without a new version, the slice gets its events if it returns.
-        if (listing.watermark_ns >= job_.interval.end_ns) {
-          source.coverage = std::max(source.coverage, SourceState::kGap);
-        }
-        continue;
-      }
-      for (const std::string& file_name : listing.unfinished_file_names) {
-        source.add_unfinished_file(file_name);
-      }
-      if (listing.watermark_ns >= job_.interval.end_ns) {
-        refreshed_count_ += source.version != listing.version ? 1 : 0;
-        source.coverage =
-            std::max(source.coverage, listing.has_gap ? SourceState::kGap : SourceState::kComplete);
-        source.version = listing.version;
-        outcome.version = listing.version;
+  void record_listing(SourceOutcome& outcome, const SourceListing& listing) {
+    MergedSource& source = get_source(sources_[outcome.source_index].name);
+    for (const ListedLoss& loss : listing.losses) {
+      require_bytes(source.get_file(loss.file_id), loss.end_offset);
+    }
+    if (unread_indexes_.contains(outcome.source_index)) {
+      return;
+    }
+    const bool has_passed = listing.watermark_ns >= job_.interval.end_ns;
+    const bool has_gap =
+        listing.has_gap || overlaps_gap(job_.interval, listing, job_.table->accepted_reboot_end_ns);
+    if (has_passed) {
+      source.coverage =
+          std::max(source.coverage, has_gap ? SourceState::kGap : SourceState::kComplete);
+    }
+    if (!outcome.error.empty()) {
+      return;  // A file is gone. Without a new version, the slice gets its events if it returns.
+    }
+    for (const std::string& file_name : listing.unfinished_file_names) {
+      source.add_unfinished_file(file_name);
+    }
+    if (has_passed) {
+      refreshed_count_ += source.version != listing.version ? 1 : 0;
+      source.version = listing.version;
+      outcome.version = listing.version;
+      if (!has_gap) {
+        std::ranges::for_each(source.files, clear_file_gap);
       }
     }
+  }
+
+  /// The slice does not wait for a source that it has read only as a precaution.
+  void end_needless_wait(SourceOutcome& outcome) {
+    const MergedSource& source = get_source(sources_[outcome.source_index].name);
+    if (const auto& listing = job_.sources[outcome.source_index].listing;
+        !outcome.version && source.membership.role == SourceRole::kExcluded &&
+        source.files.empty() && listing && get_event_end_ns(*listing) <= job_.interval.begin_ns) {
+      outcome.version = listing->version;
+    }
+  }
+
+  /// Returns whether a source has a gap that no revision had.
+  [[nodiscard]] bool has_new_gap() const {
+    return std::ranges::any_of(manifest_.sources, [this](const MergedSource& source) {
+      return source.get_state() == SourceState::kGap &&
+             std::ranges::none_of(revisions_, [&source](const StoredRevision& revision) {
+               const MergedSource* earlier = revision.manifest.find_source(source.name);
+               return earlier != nullptr && earlier->get_state() == SourceState::kGap;
+             });
+    });
   }
 
   /// Also gives the manifest the number of an equal revision.
@@ -271,11 +385,16 @@ class SliceUpdate {
   std::span<const StreamSource> sources_;
   SliceIo& io_;
   const std::vector<StoredRevision> revisions_;
+  FailedInputs& failed_inputs_;
   SliceManifest manifest_;
+  std::vector<MergeBase> bases_;
   std::vector<SourceOutcome> outcomes_;
   std::vector<std::size_t> listed_indexes_;
   std::vector<Result<SourceListing>> listings_;
   std::vector<NewBlocks> blocks_;
+  std::map<StampFileId, const std::string*> holders_;   ///< The source name of each merged file.
+  std::map<StampFileId, std::uint64_t> listed_ends_;    ///< From the first source that lists it.
+  std::map<StampFileId, std::uint64_t> replaced_ends_;  ///< Of the files that are merged again.
   std::set<std::size_t> unread_indexes_;  ///< The sources that have blocks which were not merged.
   std::size_t refreshed_count_ = 0;
 };
@@ -294,30 +413,26 @@ Result<SliceOutcome> update_slice(const SliceJob& job, std::span<const StreamSou
                                   SliceIo& io) {
   SliceOutcome outcome;
   // A peer may just have replaced the data that could not be read, so each attempt starts again.
-  std::set<std::pair<std::size_t, std::uint64_t>> unreadable_data;
-  while (true) {
+  FailedInputs failed_inputs;
+  for (bool is_finished = false; !is_finished;) {
     CURLEW_ASSIGN_OR_RETURN(RevisionList list, io.fetch_revisions());
     const std::size_t ignored_count = std::erase_if(list.revisions, [&](const auto& revision) {
-      return unreadable_data.contains({revision.merger_index, revision.manifest.data.id});
+      const bool has_failed =
+          failed_inputs.data.contains({revision.merger_index, revision.manifest.data.id});
+      if (has_failed && revision.is_local) {
+        list.lost_manifest = revision.manifest;
+      }
+      return has_failed;
     });
     outcome.needs_retry = list.has_failure || ignored_count > 0;
     std::ranges::move(list.warnings, std::back_inserter(outcome.warnings));
-    SliceUpdate update(job, sources, io, std::move(list.revisions));
-    CURLEW_ASSIGN_OR_RETURN(const StoredRevision* unreadable, update.run_attempt(outcome));
-    if (unreadable == nullptr) {
-      return outcome;
+    SliceUpdate update(job, sources, io, std::move(list.revisions), failed_inputs);
+    if (list.lost_manifest) {
+      update.require_events(*list.lost_manifest);
     }
-    unreadable_data.emplace(unreadable->merger_index, unreadable->manifest.data.id);
+    CURLEW_ASSIGN_OR_RETURN(is_finished, update.run_attempt(outcome));
   }
-}
-
-std::string get_final_file_name(const std::string& file_name) {
-  std::optional<RotatedFileName> name = parse_rotated_path(file_name);
-  if (!name) {
-    return file_name;
-  }
-  name->is_open = false;
-  return format_rotated_path(*name);
+  return outcome;
 }
 
 }  // namespace curlew

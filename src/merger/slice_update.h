@@ -25,6 +25,7 @@ struct JobSource {
   /// The latest listing for any interval, without its ranges; or null.
   std::shared_ptr<const SourceListing> listing;
   bool is_skipped = false;  ///< It would delay the slice, and counts as missing.
+  bool is_reachable = false;
 };
 
 struct SliceJob {
@@ -38,9 +39,8 @@ struct SliceJob {
   /// By how much the job may wait beyond the source timeout. It is 0 for a slice that is on time.
   std::int64_t max_extension_ns = 0;
   std::vector<JobSource> sources;  ///< As the sources file. Empty unless `is_owner`.
-  /// The lines in which the peers' sources files differ. A slice expects every source that any
-  /// merger lists for it, so an outdated file cannot make it complete.
-  std::vector<StreamSource> peer_sources;
+  std::shared_ptr<const SourceTable> table = std::make_shared<SourceTable>();
+  std::uint64_t edit_count = 0;  ///< Of `table` in this run.
 };
 
 struct SourceOutcome {
@@ -55,7 +55,13 @@ struct SliceOutcome {
   std::optional<SliceManifest> stored_manifest;  ///< If the job has stored a revision.
   bool was_merged = false;                       ///< The stored revision is not a copy.
   bool needs_retry = false;                      ///< A peer's revision could not be read.
+  bool has_new_gap = false;  ///< A source has a gap that no earlier revision had.
+  /// The slice waits for a source that this merger's sources file lacks.
+  bool lacks_unlisted_source = false;
   std::vector<SourceOutcome> sources;
+  // The sources for SourceRecord::add_coverage() and SourceRecord::add_overrun().
+  std::vector<std::string> newly_covered_names;
+  std::vector<std::string> overrun_names;
   std::vector<std::string> warnings;
 };
 
@@ -66,15 +72,18 @@ struct StoredRevision {
 };
 
 struct RevisionList {
-  std::vector<StoredRevision> revisions;  ///< The local one is the first.
-  bool has_failure = false;               ///< A merger that seemed reachable did not answer.
-  std::vector<std::string> warnings;      ///< About damaged manifests, which count as absent.
+  std::vector<StoredRevision> revisions;       ///< The local one is the first.
+  bool has_failure = false;                    ///< A merger that seemed reachable did not answer.
+  std::vector<std::string> warnings;           ///< About damaged manifests, which count as absent.
+  std::optional<SliceManifest> lost_manifest;  ///< The local one, if its data is damaged.
 };
 
 /// The blocks of one stamp file that no earlier revision has.
 struct NewBlocks {
   std::size_t source_index = 0;
+  std::string source_name;          ///< Another source's if the slice has the file under that name.
   std::vector<ListedRange> ranges;  ///< Ascending, and not empty.
+  std::vector<ListedLoss> losses;   ///< Of the source.
   // SliceIo::merge_revision() sets these.
   std::uint64_t end_offset = 0;  ///< The blocks before it were merged; 0 if none was.
   std::string error;             ///< Why the others were not.
@@ -82,7 +91,7 @@ struct NewBlocks {
   bool is_file_gone = false;
 };
 
-/// Identifies a stamp file in the stream. A source cannot choose another source's name.
+/// Identifies a stamp file in a revision.
 struct SourceFileKey {
   std::string source;
   StampFileId id;
@@ -128,8 +137,5 @@ class SliceIo {
 /// every block that the sources could deliver. Stores nothing if that was already so.
 [[nodiscard]] Result<SliceOutcome> update_slice(const SliceJob& job,
                                                 std::span<const StreamSource> sources, SliceIo& io);
-
-/// Returns the name that a stamp file has once it is finished.
-[[nodiscard]] std::string get_final_file_name(const std::string& file_name);
 
 }  // namespace curlew

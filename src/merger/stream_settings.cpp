@@ -55,10 +55,6 @@ Result<StreamSource> parse_source_fields(std::span<const std::string_view> field
   return source;
 }
 
-bool has_source(const StreamSettings& settings, const std::string& name) {
-  return std::ranges::binary_search(settings.sources, name, {}, &StreamSource::name);
-}
-
 }  // namespace
 
 std::int64_t SliceGrid::get_slice_index(std::int64_t time_ns) const {
@@ -113,30 +109,16 @@ Result<> check_settings_change(const StreamSettings& stored, const StreamSetting
         format_duration(Duration{next.grid.length_ns}),
         format_duration(Duration{stored.grid.length_ns}));
   }
-  for (const StreamSource& source : next.sources) {
-    if (!has_source(stored, source.name) && source.lifetime.begin_ns == 0) {
-      return make_input_error(
-          "source {} is new, so it needs from=TIME; otherwise every stored slice would lack it",
-          source.name);
-    }
-  }
-  for (const StreamSource& source : stored.sources) {
-    if (!has_source(next, source.name) && source.lifetime.end_ns == kStreamLimit) {
-      return make_input_error(
-          "source {} is no longer listed; first give it to=TIME, the time of its removal",
-          source.name);
-    }
+  if (const std::uint32_t copy_count = std::min(stored.copy_count, stored.merger_count);
+      copy_count != 0 && next.merger_count + copy_count <= stored.merger_count) {
+    return make_input_error(
+        "{} of {} mergers were removed, but a slice has only {} {}; first raise --copies, or "
+        "remove "
+        "fewer mergers, and wait until curlew_stream_queued_slices is 0",
+        stored.merger_count - next.merger_count, stored.merger_count, copy_count,
+        copy_count == 1 ? "copy" : "copies");
   }
   return {};
-}
-
-std::vector<StreamSource> list_differing_sources(const std::vector<StreamSource>& own_sources,
-                                                 std::vector<StreamSource> peer_sources) {
-  std::erase_if(peer_sources, [&own_sources](const StreamSource& source) {
-    const auto own = std::ranges::equal_range(own_sources, source.name, {}, &StreamSource::name);
-    return !own.empty() && own.front().lifetime == source.lifetime;
-  });
-  return peer_sources;
 }
 
 Result<std::int64_t> parse_stream_time(std::string_view name, std::string_view text) {

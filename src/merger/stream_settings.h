@@ -9,12 +9,9 @@
 #include "common/result.h"
 #include "common/units.h"
 #include "merger/slice_set.h"
-#include "stamp_source/source_listing.h"
+#include "merger/source_table.h"
 
 namespace curlew {
-
-/// Stands for "no limit", as a time and as a slice index. Sums of two such values do not overflow.
-inline constexpr std::int64_t kStreamLimit = (std::int64_t{1} << 62) - 1;
 
 /// Slice k has the times from k * `length_ns` up to (k + 1) * `length_ns`.
 struct SliceGrid {
@@ -31,20 +28,18 @@ struct SliceGrid {
   bool operator==(const SliceGrid&) const = default;
 };
 
-/// One line of the sources file.
-struct StreamSource {
-  std::string name;
-  std::string location;
-  StreamInterval lifetime{0, kStreamLimit};  ///< The source belongs to the slices that overlap it.
-
-  bool operator==(const StreamSource&) const = default;
-};
-
 /// What an output directory remembers, so that a restart cannot change the meaning of its slices.
 struct StreamSettings {
   SliceGrid grid;
   std::int64_t first_slice = 0;
-  std::vector<StreamSource> sources;  ///< Without their locations.
+  std::vector<StreamSource> sources;  ///< The lines of the last start, without their locations.
+  SourceTable table;
+  // Of the last start; 0 if they are unknown.
+  std::uint32_t merger_count = 0;
+  std::uint32_t copy_count = 0;
+  /// The slices before it wait for a peer's table. It is 0 once there is one.
+  std::int64_t unconfirmed_end_slice = 0;
+  bool is_refilling = false;  ///< As in MergerStatus.
 
   bool operator==(const StreamSettings&) const = default;
 };
@@ -53,14 +48,9 @@ struct StreamSettings {
 [[nodiscard]] Result<std::vector<StreamSource>> parse_source_list(std::string_view text,
                                                                   std::string_view file_name);
 
-/// Refuses a change after which a slice would lack a source without saying so: another slice
-/// length, a new source without `from`, or the removal of a source that had no `to`.
+/// Refuses another slice length, and the removal of as many mergers as a slice has copies.
 [[nodiscard]] Result<> check_settings_change(const StreamSettings& stored,
                                              const StreamSettings& next);
-
-/// Returns the `peer_sources` that the sorted `own_sources` lack, or have with another lifetime.
-[[nodiscard]] std::vector<StreamSource> list_differing_sources(
-    const std::vector<StreamSource>& own_sources, std::vector<StreamSource> peer_sources);
 
 /// Parses Unix nanoseconds or RFC 3339. A number in another unit is an error that names `name`.
 [[nodiscard]] Result<std::int64_t> parse_stream_time(std::string_view name, std::string_view text);

@@ -8,6 +8,12 @@ namespace {
 
 /// Of each list.
 constexpr std::size_t kMaxObservationCount = 16;
+constexpr std::size_t kMaxObservedBootCount = 8;
+/// How far a writer's watermark can be ahead of the last listing that a connected merger has read,
+/// in addition to the time between two listings.
+constexpr std::int64_t kMaxPublicationDelayNs = 500'000'000;
+/// An event that is further ahead of the watermark says nothing about the host's time.
+constexpr std::int64_t kMaxObservedLeadNs = 3'600'000'000'000;
 
 bool includes_listing(const ObservedListing& later, const ObservedListing& earlier) {
   return later.index_id == earlier.index_id && later.run_id == earlier.run_id &&
@@ -18,6 +24,12 @@ bool includes_listing(const ObservedListing& later, const ObservedListing& earli
 
 bool RollbackDetector::is_rejected(std::uint64_t index_id) const {
   return std::ranges::count(rejected_index_ids_, index_id) != 0;
+}
+
+bool RollbackDetector::follows_index(std::uint64_t index_id) const {
+  return !is_rejected(index_id) && std::ranges::any_of(observations_, [=](const auto& known) {
+    return known.listing.index_id == index_id;
+  });
 }
 
 void RollbackDetector::reject_index(std::uint64_t index_id) {
@@ -47,19 +59,56 @@ void RollbackDetector::add_listing(const ObservedListing& listing, SteadyTime no
   }
 }
 
+void RollbackDetector::add_boot(const ObservedBoot& boot) {
+  const auto known = std::ranges::find(boots_, boot.boot_key, &ObservedBoot::boot_key);
+  if (known == boots_.end()) {
+    boots_.push_back(boot);
+  } else {
+    known->max_time_ns = std::max(known->max_time_ns, boot.max_time_ns);
+  }
+  std::ranges::sort(boots_, {}, &ObservedBoot::max_time_ns);
+  if (boots_.size() > kMaxObservedBootCount) {
+    boots_.erase(boots_.begin());
+  }
+}
+
+std::vector<StreamInterval> RollbackDetector::list_unproved_gaps(
+    const StampIndex& listing, std::int64_t poll_interval_ns) const {
+  std::vector<StreamInterval> gaps;
+  for (auto boot = listing.boots.begin(); boot != listing.boots.end(); ++boot) {
+    const StreamInterval gap{
+        add_time_offset(boot->unclosed_watermark_ns, -kMaxPublicationDelayNs - poll_interval_ns),
+        boot->first_watermark_ns};
+    const auto proves_end = [&](const ObservedBoot& observed) {
+      return observed.max_time_ns >= gap.begin_ns &&
+             std::ranges::count(boot, listing.boots.end(), observed.boot_key,
+                                &HostBoot::boot_key) == 0;
+    };
+    if (boot->unclosed_watermark_ns != stamp_format::kNoTimeNs && gap.begin_ns < gap.end_ns &&
+        std::ranges::none_of(boots_, proves_end)) {
+      gaps.push_back(gap);
+    }
+  }
+  return gaps;
+}
+
 Result<> RollbackDetector::check_listing(const StampIndex& listing, SteadyTime request_time,
                                          SteadyTime now) {
   const std::uint64_t index_id = listing.version.index_id;
   const std::uint64_t number = listing.sequence_number;
   std::uint64_t expected_number = 0;
+  bool has_unlisted_run = false;
+  bool has_listed_run = false;
   for (auto& [observed, time, first_stale_number] : observations_) {
     if (observed.index_id != index_id) {
       continue;
     }
     bool is_lost = false;
     if (observed.sequence_number <= number) {
-      is_lost = listing.find_run_id(observed.sequence_number).value_or(observed.run_id) !=
-                observed.run_id;
+      const std::optional<std::uint32_t> run_id = listing.find_run_id(observed.sequence_number);
+      is_lost = run_id.value_or(observed.run_id) != observed.run_id;
+      has_listed_run = has_listed_run || run_id.has_value();
+      has_unlisted_run = has_unlisted_run || (!run_id && observed.run_id != 0);
     } else if (time < request_time) {
       // A cache repeats one old listing until it reads the current one. Only a host that was rolled
       // back advances below an observed listing.
@@ -83,8 +132,16 @@ Result<> RollbackDetector::check_listing(const StampIndex& listing, SteadyTime r
         "the host's disk was rolled back",
         number, expected_number);
   }
-  // A power loss can undo the newest listing, so only its predecessor is certainly durable.
-  const std::uint64_t durable_number = std::max<std::uint64_t>(number, 1) - 1;
+  // The index is not rejected for this, because a peer may have followed it through those runs.
+  if (has_unlisted_run && !has_listed_run) {
+    return make_input_error(
+        "the host's publisher has had over {} runs since a merger read it, so its disk may have "
+        "been rolled back: delete {} on the host and restart its publisher",
+        listing.runs.size(), kIndexDirectoryName);
+  }
+  // Before version 3, a power loss can undo the newest listing.
+  const std::uint64_t durable_number =
+      listing.boots.empty() ? std::max<std::uint64_t>(number, 1) - 1 : number;
   for (const Observation& observation : observations_) {
     if (observation.listing.index_id != index_id && observation.time < request_time) {
       reject_index(observation.listing.index_id);
@@ -96,6 +153,11 @@ Result<> RollbackDetector::check_listing(const StampIndex& listing, SteadyTime r
                                          : is_rejected(observed.index_id);
   });
   add_listing({index_id, listing.find_run_id(durable_number).value_or(0), durable_number}, now);
+  const bool is_event_recent =
+      listing.max_time_ns < add_time_offset(listing.watermark_ns, kMaxObservedLeadNs);
+  add_boot({listing.boots.empty() ? 0 : listing.boots.back().boot_key,
+            std::max(listing.watermark_ns,
+                     is_event_recent ? listing.max_time_ns : stamp_format::kNoTimeNs)});
   return {};
 }
 
@@ -111,10 +173,13 @@ void RollbackDetector::add_observations(const SourceObservations& observations, 
   for (const ObservedListing& listing : observations.listings) {
     add_listing(listing, now);
   }
+  for (const ObservedBoot& boot : observations.boots) {
+    add_boot(boot);
+  }
 }
 
 SourceObservations RollbackDetector::get_observations() const {
-  SourceObservations result{.rejected_index_ids = rejected_index_ids_};
+  SourceObservations result{.rejected_index_ids = rejected_index_ids_, .boots = boots_};
   for (const Observation& observation : observations_) {
     result.listings.push_back(observation.listing);
   }

@@ -13,6 +13,10 @@
 // Invariant: each accepted listing descends from every listing of its index that was observed
 // before its request, by any merger. An index that has diverged from such a listing, or that was
 // replaced, is rejected permanently. A listing that is only older may be from a cache.
+//
+// Invariant: the downtime of a reboot that left a writer unclosed is an unproved gap, unless a
+// merger observed the host until that writer's last watermark. A power loss in a partition gives
+// the same listings as a rollback.
 
 namespace curlew {
 
@@ -25,10 +29,19 @@ struct ObservedListing {
   bool operator==(const ObservedListing&) const = default;
 };
 
+/// How far a merger has followed one boot of a host.
+struct ObservedBoot {
+  std::uint64_t boot_key = 0;
+  std::int64_t max_time_ns = 0;  ///< Of a watermark or an event.
+
+  bool operator==(const ObservedBoot&) const = default;
+};
+
 /// What is known about one source's past. Mergers store and exchange it.
 struct SourceObservations {
   std::vector<ObservedListing> listings;
   std::vector<std::uint64_t> rejected_index_ids;
+  std::vector<ObservedBoot> boots;
 
   bool operator==(const SourceObservations&) const = default;
 };
@@ -39,6 +52,13 @@ class RollbackDetector {
   /// Records `listing`, or returns an error, which has the kind kBadInput if it is permanent.
   [[nodiscard]] Result<> check_listing(const StampIndex& listing, SteadyTime request_time,
                                        SteadyTime now);
+
+  /// `listing` has passed check_listing(). `poll_interval_ns` is the usual time between two.
+  [[nodiscard]] std::vector<StreamInterval> list_unproved_gaps(const StampIndex& listing,
+                                                               std::int64_t poll_interval_ns) const;
+
+  /// Returns whether a listing of the index has been observed, and the index is not rejected.
+  [[nodiscard]] bool follows_index(std::uint64_t index_id) const;
 
   /// Adds those of an earlier process or of a peer.
   void add_observations(const SourceObservations& observations, SteadyTime now);
@@ -52,11 +72,13 @@ class RollbackDetector {
   };
 
   void add_listing(const ObservedListing& listing, SteadyTime now);
+  void add_boot(const ObservedBoot& boot);
   void reject_index(std::uint64_t index_id);
   [[nodiscard]] bool is_rejected(std::uint64_t index_id) const;
 
   std::vector<Observation> observations_;
   std::vector<std::uint64_t> rejected_index_ids_;
+  std::vector<ObservedBoot> boots_;  ///< Sorted by time.
 };
 
 }  // namespace curlew

@@ -31,6 +31,7 @@ struct SourceClient::ListingCall {
   std::shared_ptr<const Snapshot> snapshot;
   StampIndex index;
   std::vector<std::int64_t> unread_pages;
+  std::vector<StreamInterval> unproved_gaps;
 };
 
 struct SourceClient::RangeCall {
@@ -79,31 +80,18 @@ void SourceClient::read_listing(const std::shared_ptr<ListingCall>& call) {
       });
 }
 
-Result<> SourceClient::check_listing(const StampIndex& listing, SteadyTime request_time) {
-  const std::scoped_lock lock(mutex_);
-  return rollback_detector_.check_listing(listing, request_time, steady_clock::now());
-}
-
-void SourceClient::add_observations(const SourceObservations& observations) {
-  const std::scoped_lock lock(mutex_);
-  rollback_detector_.add_observations(observations, steady_clock::now());
-}
-
-SourceObservations SourceClient::get_observations() {
-  const std::scoped_lock lock(mutex_);
-  return rollback_detector_.get_observations();
-}
-
 void SourceClient::decode_listing(const std::shared_ptr<ListingCall>& call) {
   auto index = decode_stamp_index(view_as_bytes(call->snapshot->listing), call->interval);
   if (!index) {
     call->callback(name_error(kListingName, index.error()));
     return;
   }
-  if (const Result<> status = check_listing(*index, call->snapshot->request_time); !status) {
-    call->callback(tl::unexpected(status.error()));
+  auto gaps = observer_.check_listing(source_index_, *index, call->snapshot->request_time);
+  if (!gaps) {
+    call->callback(tl::unexpected(gaps.error()));
     return;
   }
+  call->unproved_gaps = std::move(*gaps);
   call->index = std::move(*index);
   call->unread_pages = call->index.find_pages(call->interval, kMaxPageCountPerInterval + 1);
   if (call->unread_pages.size() > kMaxPageCountPerInterval) {
@@ -116,7 +104,11 @@ void SourceClient::decode_listing(const std::shared_ptr<ListingCall>& call) {
 void SourceClient::read_next_page(const std::shared_ptr<ListingCall>& call) {
   if (call->unread_pages.empty()) {
     cache_snapshot(call->snapshot, call->index.watermark_ns);
-    call->callback(select_interval(call->index, call->interval));
+    Result<SourceListing> listing = select_interval(call->index, call->interval);
+    if (listing) {
+      listing->unproved_gaps = std::move(call->unproved_gaps);
+    }
+    call->callback(std::move(listing));
     return;
   }
   const std::int64_t number = call->unread_pages.back();

@@ -5,7 +5,7 @@
 #include <map>
 #include <mutex>
 
-#include "stamp_source/rollback_detector.h"
+#include "stamp_source/source_observer.h"
 #include "stamp_source/source_transport.h"
 #include "stamp_source/stamp_index.h"
 
@@ -18,9 +18,13 @@ class SourceClient {
   template <typename Value>
   using Callback = std::function<void(Result<Value>)>;
 
-  /// All sources share `free_cache_size`.
-  SourceClient(SourceReader reader, std::atomic<std::int64_t>& free_cache_size)
-      : reader_(std::move(reader)), free_cache_size_(free_cache_size) {}
+  /// All sources share `free_cache_size` and `observer`.
+  SourceClient(SourceReader reader, std::atomic<std::int64_t>& free_cache_size,
+               SourceObserver& observer, std::size_t source_index)
+      : reader_(std::move(reader)),
+        free_cache_size_(free_cache_size),
+        observer_(observer),
+        source_index_(source_index) {}
 
   void list_interval(const StreamInterval& interval, std::chrono::nanoseconds max_age,
                      const AbandonmentCheck& is_abandoned, Callback<SourceListing> callback);
@@ -31,9 +35,6 @@ class SourceClient {
   /// Makes check_availability() fail until the source answers a probe.
   void record_timeout();
   [[nodiscard]] Result<> check_availability();
-
-  void add_observations(const SourceObservations& observations);
-  [[nodiscard]] SourceObservations get_observations();
 
  private:
   /// A listing, and pages that were read after it.
@@ -48,7 +49,6 @@ class SourceClient {
   struct RangeCall;
 
   void read_listing(const std::shared_ptr<ListingCall>& call);
-  [[nodiscard]] Result<> check_listing(const StampIndex& listing, SteadyTime request_time);
   void decode_listing(const std::shared_ptr<ListingCall>& call);
   void read_next_page(const std::shared_ptr<ListingCall>& call);
   void add_page(const std::shared_ptr<ListingCall>& call, const std::string& bytes);
@@ -57,11 +57,12 @@ class SourceClient {
 
   const SourceReader reader_;
   std::atomic<std::int64_t>& free_cache_size_;
+  SourceObserver& observer_;
+  const std::size_t source_index_;
 
   std::mutex mutex_;  ///< Guards the members below.
   std::shared_ptr<const Snapshot> snapshot_;
   std::int64_t snapshot_watermark_ns_ = stamp_format::kNoTimeNs;
-  RollbackDetector rollback_detector_;
   /// The latest files that were found under their final names.
   std::deque<StampFileId> renamed_files_;
   bool is_suspended_ = false;

@@ -121,6 +121,8 @@ struct SourceListing {
   /// `late_change_count` c is unchanged unless it overlaps a change whose number exceeds c.
   std::vector<LateChange> late_changes;
   std::vector<HostBoot> boots;  ///< The latest ones, in order.
+  /// For all times: where the host may have been rolled back, according to RollbackDetector.
+  std::vector<StreamInterval> unproved_gaps;
 
   [[nodiscard]] bool is_complete(const StreamInterval& interval) const {
     return watermark_ns >= interval.end_ns && !has_gap;

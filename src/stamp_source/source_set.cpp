@@ -152,8 +152,9 @@ std::shared_ptr<void> lend_storage(std::shared_ptr<std::byte[]> storage, std::si
 
 class ConcurrentSourceSet final : public SourceSet {
  public:
-  explicit ConcurrentSourceSet(const SourceSetOptions& options)
+  ConcurrentSourceSet(std::size_t source_count, const SourceSetOptions& options)
       : free_cache_size_(static_cast<std::int64_t>(options.max_cache_size)),
+        observer_(source_count, options.names, options.poll_interval_ns),
         pool_(std::max<std::size_t>(options.thread_count, 1)) {}
 
   Result<> add_sources(const std::vector<std::string>& locations, const SourceSetOptions& options) {
@@ -163,7 +164,7 @@ class ConcurrentSourceSet final : public SourceSet {
     for (const std::string& location : locations) {
       if (!is_url_location(location)) {
         sources_.emplace_back(limit_reads(pool_.make_reader(location), max_read_count),
-                              free_cache_size_);
+                              free_cache_size_, observer_, sources_.size());
         source_clients_.push_back(nullptr);
         continue;
       }
@@ -182,7 +183,7 @@ class ConcurrentSourceSet final : public SourceSet {
       source_clients_.push_back(clients_[url_count++ % thread_count].get());
       sources_.emplace_back(
           limit_reads(make_http_reader(*source_clients_.back(), location), max_read_count),
-          free_cache_size_);
+          free_cache_size_, observer_, sources_.size());
     }
     return {};
   }
@@ -233,11 +234,11 @@ class ConcurrentSourceSet final : public SourceSet {
   }
 
   void add_observations(std::size_t source_index, const SourceObservations& observations) override {
-    sources_.at(source_index).add_observations(observations);
+    observer_.add_observations(source_index, observations);
   }
 
   SourceObservations get_observations(std::size_t source_index) override {
-    return sources_.at(source_index).get_observations();
+    return observer_.get_observations(source_index);
   }
 
  private:
@@ -279,6 +280,7 @@ class ConcurrentSourceSet final : public SourceSet {
   }
 
   std::atomic<std::int64_t> free_cache_size_;
+  SourceObserver observer_;
   ExtensionBudget extension_budget_;
   std::deque<SourceClient> sources_;
   std::vector<HttpClient*> source_clients_;  ///< Null for a directory.
@@ -300,7 +302,7 @@ Result<std::unique_ptr<SourceSet>> SourceSet::create(const std::vector<std::stri
     limit.rlim_cur = limit.rlim_max;
     ::setrlimit(RLIMIT_NOFILE, &limit);
   }
-  auto sources = std::make_unique<ConcurrentSourceSet>(options);
+  auto sources = std::make_unique<ConcurrentSourceSet>(locations.size(), options);
   CURLEW_RETURN_IF_ERROR(sources->add_sources(locations, options));
   return sources;
 }

@@ -18,6 +18,8 @@ struct SourceSetOptions {
   std::size_t thread_count = 1;  ///< For transfers, including their decryption.
   /// For the cached listings of all sources together. Past it, a listing is retrieved again.
   std::size_t max_cache_size = std::size_t{64} << 20;
+  std::vector<std::string> names;  ///< Of all sources, or else none. See SourceObserver.
+  std::int64_t poll_interval_ns = 500'000'000;  ///< How often the mergers list each source.
 };
 
 struct RangeRequest {
@@ -71,7 +73,8 @@ class SourceSet {
                                                    std::size_t max_size, Deadline deadline,
                                                    std::chrono::nanoseconds max_extension = {}) = 0;
 
-  /// As in RollbackDetector. list_sources() fails for a source that has been rolled back.
+  /// As in SourceObserver. list_sources() fails for a source that has been rolled back, or whose
+  /// location leads to another source.
   virtual void add_observations(std::size_t source_index,
                                 const SourceObservations& observations) = 0;
   [[nodiscard]] virtual SourceObservations get_observations(std::size_t source_index) = 0;

@@ -40,8 +40,10 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   fuzz_record<StreamSettings>({data, size});
   fuzz_record<StreamObservations>({data, size});
   if (const auto sources = parse_source_list(view_as_text({data, size}), "input")) {
-    const StreamSettings settings{.grid = {1}, .sources = *sources};
-    require_invariant(check_settings_change(settings, settings) &&
+    StreamSettings settings{.grid = {1}, .sources = *sources};
+    require_invariant(settings.table.apply_lines(std::nullopt, *sources) &&
+                      settings.table.apply_lines(*sources, *sources) &&
+                      settings.table.find_differing_record(*sources) == nullptr &&
                       decode_stream_record<StreamSettings>(encode_stream_record(settings), ""));
   }
   return 0;

@@ -156,5 +156,45 @@ TEST(SliceSchedulerClockTest, WrongSystemClockNeitherExpiresSlicesNorSealsFuture
   EXPECT_LE(scheduler.count_queued_slices(JobKind::kNew), 150);
 }
 
+TEST(SliceSchedulerClockTest, NeitherTheFirstSliceNorOneFutureWatermarkExpiresASlice) {
+  SliceScheduler scheduler({.grid = kGrid,
+                            .slices = {2 * kFirstSlice, kStreamLimit},
+                            .retention_ns = 10 * kGrid.length_ns},
+                           3);
+  scheduler.advance_time(2 * kStartNs);
+  EXPECT_EQ(scheduler.get_oldest_used_slice(), 0);
+  for (std::size_t index = 0; index < 3; ++index) {
+    const SourceListing listing{.watermark_ns = index == 0 ? 2 * kStartNs : kStartNs};
+    scheduler.observe_source(index, &listing);
+  }
+  scheduler.advance_time(2 * kStartNs);
+  EXPECT_EQ(scheduler.get_oldest_used_slice(), kFirstSlice - 10);
+}
+
+TEST(SliceSchedulerCopyTest, SliceCountsAsQueuedWhileItRunsOrAwaitsItsRetry) {
+  SliceScheduler scheduler({.grid = {10}, .slices = {0, 1}, .resumed_slice = 1}, 0);
+  scheduler.advance_time(1000);
+  const SliceJob job = scheduler.start_job().value();
+  EXPECT_EQ(scheduler.count_queued_slices(JobKind::kCheck), 1);
+  scheduler.finish_job(job, {.needs_retry = true});
+  EXPECT_EQ(scheduler.count_queued_slices(JobKind::kCheck), 1);
+}
+
+TEST(SliceSchedulerCopyTest, MergerIsNotFinishedWhileAPeerStillRevisesSlices) {
+  SliceScheduler scheduler(
+      {.grid = {10}, .slices = {0, 1}, .merger_count = 2, .takeover_timeout_ns = 1000}, 0);
+  MergerStatus peer{
+      .merger_index = 1, .merger_count = 2, .next_slice = 1, .has_pending_work = true};
+  scheduler.observe_peer(1, &peer);
+  scheduler.advance_time(1000);
+  while (const std::optional<SliceJob> job = scheduler.start_job()) {
+    scheduler.finish_job(*job, {});
+  }
+  EXPECT_FALSE(scheduler.is_finished());
+  peer.has_pending_work = false;
+  scheduler.observe_peer(1, &peer);
+  EXPECT_TRUE(scheduler.is_finished());
+}
+
 }  // namespace
 }  // namespace curlew::stream_model

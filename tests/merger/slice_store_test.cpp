@@ -24,7 +24,8 @@ const SliceManifest sample_manifest{
                 {"c"}}};
 const MergerStatus sample_status{{500'000'000}, 1,    3,    99,   12,
                                  1000,          1020, 4000, true, {{1, {1003, 1004}}}};
-const StreamSettings sample_settings{{500'000'000}, 1000, {{.name = "a", .lifetime = {5, 6}}}};
+const StreamSettings sample_settings{
+    {500'000'000}, 1000, {{.name = "a", .lifetime = {5, 6}}}, {{{"a", 2, {5, 6}, {{5, 6}}}}}};
 
 template <typename Record>
 void check_fixture(const std::string& name, const Record& expected) {

@@ -37,8 +37,11 @@ class DamagedBlockTest : public testing::Test {
     testing::NiceMock<MockSliceIo> io;
     ON_CALL(io, fetch_revisions).WillByDefault(Return(RevisionList{revisions}));
     ON_CALL(io, list_sources).WillByDefault(Return(std::vector<Result<SourceListing>>{listing}));
+    const auto table = std::make_shared<SourceTable>();
+    EXPECT_TRUE(table->apply_lines(std::nullopt, sources_));
     const SliceJob job{.interval = {0, 10},
-                       .sources = {{.listing = std::make_shared<SourceListing>(listing)}}};
+                       .sources = {{.listing = std::make_shared<SourceListing>(listing)}},
+                       .table = table};
     return update_slice(job, sources_, io).value().stored_manifest;
   }
 

@@ -38,15 +38,19 @@ TEST(SourceListTest, ErrorNamesTheLineAndHasNoLocation) {
   }
 }
 
-TEST(StreamSettingsTest, RefusesAChangeThatWouldHideASource) {
-  const StreamSettings stored = make_settings("a /a\nb /b to=2027-01-01");
-  EXPECT_TRUE(check_settings_change(stored, make_settings("a /moved\nc /c from=2027-01-01")));
-  EXPECT_THAT(check_settings_change(stored, make_settings("a /a\nc /c")).error().message,
-              HasSubstr("source c is new"));
-  EXPECT_THAT(check_settings_change(stored, make_settings("b /b")).error().message,
-              HasSubstr("source a is no longer listed"));
-  EXPECT_THAT(check_settings_change(stored, make_settings("a /a", 200)).error().message,
-              HasSubstr("--slice-length is 200ns"));
+TEST(StreamSettingsTest, RefusesAnotherLengthAndTheRemovalOfEveryCopy) {
+  const auto check_change = [](std::uint32_t copy_count, std::uint32_t merger_count) {
+    return check_settings_change({.merger_count = 3, .copy_count = copy_count},
+                                 {.merger_count = merger_count, .copy_count = 2});
+  };
+  EXPECT_TRUE(check_change(2, 2));
+  EXPECT_TRUE(check_change(1, 3));
+  EXPECT_TRUE(check_change(16, 1));
+  EXPECT_THAT(check_change(2, 1).error().message, HasSubstr("2 of 3 mergers were removed"));
+  EXPECT_THAT(check_change(1, 2).error().message, HasSubstr("first raise --copies"));
+  EXPECT_THAT(
+      check_settings_change(make_settings("a /a"), make_settings("a /a", 200)).error().message,
+      HasSubstr("--slice-length is 200ns"));
 }
 
 }  // namespace

@@ -305,18 +305,14 @@ TEST_F(SnapshotTest, RestartedMergerRefusesTheSourceAfterItsSequenceNumberHasCau
   EXPECT_THAT(list_source().error().message, HasSubstr("rolled back"));
 }
 
-// These two assert the symptom of the limit that the README lists.
-TEST_F(SnapshotTest, MergerWithoutAnObservationTakesTheLostTimeAsIdle) {
-  sources_ = SourceSet::create({get_path()}, {}).value();
-  EXPECT_TRUE(list_interval(get_second(6)).is_complete(get_second(6)));
-}
-
-TEST_F(SnapshotTest, MergerThatMissesAllListedRunsTakesTheLostTimeAsIdle) {
+TEST_F(SnapshotTest, MergerThatMissesAllListedRunsRefusesTheSource) {
   for (std::size_t count = 0; count < 2 * kMaxPublisherRunCount; ++count) {
     restart_publisher();
     publish(get_time_ns(9));
   }
-  EXPECT_TRUE(list_interval(get_second(6)).is_complete(get_second(6)));
+  const auto listing = list_source();
+  ASSERT_FALSE(listing);
+  EXPECT_THAT(listing.error().message, HasSubstr("may have been rolled back"));
 }
 
 TEST_F(PublisherTest, RestartOrLongPauseBeginsARun) {

@@ -5,6 +5,8 @@
 #include <random>
 #include <set>
 
+#include "stamp_source/source_observer.h"
+
 namespace curlew {
 namespace {
 
@@ -192,6 +194,83 @@ TEST(RollbackDetectorTest, OutdatedPeerDoesNotEvictARecentRejection) {
     }
     EXPECT_FALSE(check_sequence_number(detector, 1, 2));
   }
+}
+
+TEST(RollbackDetectorTest, ListingOfUnprovableDescentFailsUnlessAPeerHasFollowedTheIndex) {
+  const StampIndex listing{.version = {1}, .sequence_number = 900, .runs = {{8, 500}}};
+  RollbackDetector detector;
+  detector.add_observations({.listings = {{1, 7, 20}}}, get_steady_time(1));
+  EXPECT_FALSE(detector.check_listing(listing, get_steady_time(2), get_steady_time(2)));
+  detector.add_observations({.listings = {{1, 8, 600}}}, get_steady_time(3));
+  EXPECT_TRUE(detector.check_listing(listing, get_steady_time(4), get_steady_time(4)));
+}
+
+/// The host's first boot ends at 100 s with an unclosed writer, and its second begins at 160 s.
+class UnobservedRebootTest : public testing::Test {
+ protected:
+  static constexpr std::int64_t kSecondNs = 1'000'000'000;
+
+  static void observe_first_boot(RollbackDetector& detector, std::int64_t watermark_ns) {
+    const StampIndex listing{.version = {1},
+                             .sequence_number = 5,
+                             .watermark_ns = watermark_ns,
+                             .runs = {{7, 1}},
+                             .boots = {{.boot_key = 11}}};
+    EXPECT_TRUE(detector.check_listing(listing, get_steady_time(1), get_steady_time(1)));
+  }
+
+  std::vector<StreamInterval> list_gaps(std::int64_t unclosed_watermark_ns = 100 * kSecondNs) {
+    const StampIndex listing{
+        .version = {1},
+        .sequence_number = 9,
+        .watermark_ns = 170 * kSecondNs,
+        .runs = {{7, 1}, {8, 7}},
+        .boots = {{.boot_key = 11}, {12, 160 * kSecondNs, unclosed_watermark_ns}}};
+    EXPECT_TRUE(detector_.check_listing(listing, get_steady_time(2), get_steady_time(2)));
+    return detector_.list_unproved_gaps(listing, kSecondNs / 2);
+  }
+
+  RollbackDetector detector_;
+};
+
+TEST_F(UnobservedRebootTest, ObservedPowerLossGivesNoGap) {
+  observe_first_boot(detector_, 99 * kSecondNs);
+  EXPECT_TRUE(list_gaps().empty());
+}
+
+TEST_F(UnobservedRebootTest, RebootAfterEveryWriterHasClosedGivesNoGap) {
+  EXPECT_TRUE(list_gaps(stamp_format::kNoTimeNs).empty());
+}
+
+TEST_F(UnobservedRebootTest, DowntimeIsAGapUntilAPeerHasObservedTheEndOfTheBoot) {
+  const std::vector<StreamInterval> downtime{{99 * kSecondNs, 160 * kSecondNs}};
+  EXPECT_EQ(list_gaps(), downtime);
+  for (const std::int64_t second : {98, 100}) {
+    RollbackDetector peer;
+    observe_first_boot(peer, second * kSecondNs);
+    detector_.add_observations(peer.get_observations(), get_steady_time(1));
+    EXPECT_EQ(list_gaps(), second == 98 ? downtime : std::vector<StreamInterval>{});
+  }
+}
+
+TEST(SourceObserverTest, IndexOfAnotherSourceFailsWithoutRejectingEitherIndex) {
+  SourceObserver observer(2, {"a", "b"}, 0);
+  const auto check_index = [&observer](std::size_t source_index, std::uint64_t index_id) {
+    return observer.check_listing(source_index, {.version = {index_id}},
+                                  std::chrono::steady_clock::now());
+  };
+  EXPECT_TRUE(check_index(0, 1));
+  EXPECT_TRUE(check_index(1, 2));
+  EXPECT_TRUE(
+      check_index(0, 2).error().message.starts_with("its location has the index of source b"));
+  EXPECT_TRUE(check_index(1, 2));
+  EXPECT_TRUE(check_index(0, 1));
+  // A peer has accepted the other name for the first index.
+  observer.add_observations(1, {.listings = {{1}}});
+  EXPECT_FALSE(check_index(1, 1));
+  EXPECT_FALSE(check_index(0, 1));
+  EXPECT_TRUE(check_index(1, 3));
+  EXPECT_TRUE(check_index(0, 1));
 }
 
 }  // namespace

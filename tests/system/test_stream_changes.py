@@ -333,7 +333,8 @@ def test_removal_of_a_lost_host_ends_the_wait_for_it(stream: DirectoryStream) ->
     stream.start_mergers()
     stream.wait_for_states(["sealed"] * 20)
     stream.start_mergers(f"a a\nb b to={stream.start_ns + SECOND_NS}\n")
-    stream.wait_for_states(["sealed"] * 2 + ["complete"] * 18)
+    # The third slice has no event of b, but one at its start could overlap b's last one.
+    stream.wait_for_states(["sealed"] * 3 + ["complete"] * 17)
     stream.start_mergers("a a\n")
     stream.wait_for_states(["gap"] * 2 + ["complete"] * 18)
     assert stream.run_follow("--accept-gaps").returncode == 0

@@ -7,6 +7,7 @@
 #include "apps/curlewctl/commands.h"
 #include "apps/curlewctl/credential_options.h"
 #include "common/duration_text.h"
+#include "common/system_clock.h"
 #include "common/text.h"
 #include "merger/merger_service.h"
 #include "platform/signal_mask.h"
@@ -21,6 +22,7 @@ struct StreamArguments {
   std::filesystem::path sources_path;
   std::optional<std::string> from_time;
   std::optional<std::string> to_time;
+  std::optional<std::string> accepted_reboot_time;
   std::optional<std::string> metrics_address;
   std::uint32_t max_memory_mib = 4096;
   MergerOptions options;
@@ -37,6 +39,13 @@ Result<> complete_merger_options(StreamArguments& arguments) {
   }
   if (arguments.to_time) {
     CURLEW_ASSIGN_OR_RETURN(options.to_ns, parse_stream_time("--to", *arguments.to_time));
+  }
+  if (const auto& time = arguments.accepted_reboot_time) {
+    CURLEW_ASSIGN_OR_RETURN(options.accepted_reboot_end_ns,
+                            parse_stream_time("--accept-reboots-before", *time));
+    if (options.accepted_reboot_end_ns > read_system_clock().time_since_epoch().count()) {
+      return make_input_error("--accept-reboots-before must be in the past, got {}", *time);
+    }
   }
   if (options.to_ns.value_or(kStreamLimit) <= options.from_ns.value_or(0)) {
     return make_input_error("--to must be after --from");
@@ -129,6 +138,10 @@ void add_stream_command(Command& program) {
   command.add_option("--to", arguments.to_time, "Exit once the stream is complete up to this time")
       .set_value_name("TIME");
   command.add_option("--retention", options.retention, "Delete older slices (default: never)");
+  command
+      .add_option("--accept-reboots-before", arguments.accepted_reboot_time,
+                  "State that no host was rolled back at an unobserved reboot before this time")
+      .set_value_name("TIME");
   command.add_option("--seal-timeout", options.seal_timeout,
                      "Seal slices without a source whose watermark is older than this");
   command.add_option("--source-timeout", options.source_timeout, "For a request to a source");

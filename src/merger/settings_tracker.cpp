@@ -1,0 +1,90 @@
+#include "merger/settings_tracker.h"
+
+#include <algorithm>
+
+namespace curlew {
+
+Result<SettingsTracker> SettingsTracker::start_run(const MergerStart& start,
+                                                   std::span<const StreamSettings> peer_settings) {
+  SettingsTracker tracker;
+  StreamSettings& settings = tracker.settings_ = start.options;
+  std::optional<std::vector<StreamSource>> previous_lines;
+  if (const std::optional<StreamSettings>& stored = start.stored) {
+    CURLEW_RETURN_IF_ERROR(check_settings_change(*stored, settings));
+    settings.first_slice = std::min(settings.first_slice, stored->first_slice);
+    settings.table.join_table(stored->table);
+    settings.unconfirmed_end_slice = stored->unconfirmed_end_slice;
+    settings.is_refilling = stored->is_refilling;
+    previous_lines = stored->sources;
+  } else {
+    settings.unconfirmed_end_slice = start.current_slice;
+    settings.is_refilling = true;
+  }
+  for (const StreamSettings& peer : peer_settings) {
+    settings.table.join_table(peer.table);
+  }
+  CURLEW_RETURN_IF_ERROR(settings.table.apply_lines(previous_lines, settings.sources));
+  tracker.has_answered_.resize(settings.merger_count);
+  return tracker;
+}
+
+void SettingsTracker::observe_peer(std::size_t merger_index, const StreamSettings* settings) {
+  has_answered_[merger_index] = true;
+  if (settings == nullptr) {
+    return;
+  }
+  if (settings->table != settings_.table) {
+    const SourceTable previous = settings_.table;
+    has_new_edit_ = settings_.table.join_table(settings->table) || has_new_edit_;
+    if (settings_.table != previous) {
+      has_new_table_ = true;
+      ++change_count_;
+    }
+  }
+  if (settings->unconfirmed_end_slice == 0 &&
+      std::exchange(settings_.unconfirmed_end_slice, 0) != 0) {
+    ++change_count_;
+  }
+}
+
+void SettingsTracker::observe_outcome(const SliceJob& job, const SliceOutcome& outcome) {
+  const std::uint64_t previous_count = change_count_;
+  for (const std::string& name : outcome.newly_covered_names) {
+    change_count_ += settings_.table.find_record(name)->add_coverage(job.interval) ? 1 : 0;
+  }
+  // The jobs need the coverage only to stop reporting it, and a copy of the table is not cheap.
+  if (!outcome.newly_covered_names.empty() && change_count_ == previous_count) {
+    has_new_table_ = true;
+  }
+  for (const std::string& name : outcome.overrun_names) {
+    if (settings_.table.find_record(name)->add_overrun(job.interval)) {
+      has_new_table_ = true;
+      ++change_count_;
+    }
+  }
+}
+
+void SettingsTracker::set_first_slice(std::int64_t first_slice) {
+  change_count_ += std::exchange(settings_.first_slice, first_slice) != first_slice ? 1 : 0;
+}
+
+void SettingsTracker::update_scheduler(SliceScheduler& scheduler) {
+  has_answered_[scheduler.get_options().merger_index] = true;
+  if (settings_.unconfirmed_end_slice != 0 && std::ranges::count(has_answered_, false) == 0) {
+    // No merger has stored a past slice, so there is nothing to copy.
+    settings_.unconfirmed_end_slice = 0;
+    settings_.is_refilling = false;
+    ++change_count_;
+  }
+  scheduler.withhold_slices(settings_.unconfirmed_end_slice);
+  if (std::exchange(has_new_table_, false)) {
+    scheduler.set_table(std::make_shared<SourceTable>(settings_.table),
+                        std::exchange(has_new_edit_, false));
+  }
+  if (settings_.is_refilling && scheduler.has_checked_all_slices()) {
+    settings_.is_refilling = false;
+    ++change_count_;
+  }
+}
+
+}  // namespace curlew

@@ -1,0 +1,96 @@
+#include "merger/slice_membership.h"
+
+#include <algorithm>
+
+namespace curlew {
+namespace {
+
+constexpr std::int64_t kMaxEventLeadNs = 60'000'000'000;
+
+bool has_events(const MergedSource& source) {
+  return std::ranges::any_of(source.files, [](const auto& file) { return file.event_count != 0; });
+}
+
+SourceRole get_slice_role(const SourceRecord& record, const MergedSource* source,
+                          const StreamInterval& slice) {
+  return source != nullptr && record.is_after_lifetime(slice) && has_events(*source)
+             ? SourceRole::kExpected
+             : record.get_role(slice);
+}
+
+bool can_read_source(const SourceRecord& record, const StreamSource* line,
+                     const StreamInterval& slice) {
+  return line != nullptr && record.accepts_line(*line, slice);
+}
+
+}  // namespace
+
+std::int64_t get_event_end_ns(const SourceListing& listing) {
+  const auto watermark_ns = std::clamp<std::int64_t>(listing.watermark_ns, 0, kStreamLimit);
+  return std::min(listing.max_time_ns, watermark_ns + kMaxEventLeadNs) + kLifetimeMarginNs + 1;
+}
+
+std::vector<std::size_t> select_members(const SliceJob& job, std::span<const StreamSource> lines,
+                                        bool has_revision, SliceManifest& manifest) {
+  std::vector<MergedSource> members;
+  std::vector<std::size_t> indexes;
+  for (const SourceRecord& record : job.table->records) {
+    const MergedSource* source = manifest.find_source(record.name);
+    const SourceMembership membership{record.edit_number,
+                                      get_slice_role(record, source, job.interval)};
+    bool is_member =
+        std::max(membership, source != nullptr ? source->membership : membership).role !=
+        SourceRole::kExcluded;
+    if (const StreamSource* line = find_source_line(lines, record.name);
+        can_read_source(record, line, job.interval)) {
+      const std::size_t index = line - lines.data();
+      const JobSource& progress = job.sources[index];
+      // A first revision does not wait for the events to be listed, as long as the host answers.
+      is_member =
+          is_member || (line->lifetime.end_ns <= job.interval.begin_ns && progress.listing &&
+                        (get_event_end_ns(*progress.listing) > job.interval.begin_ns ||
+                         (!has_revision && progress.is_reachable)));
+      if (is_member) {
+        indexes.push_back(index);
+      }
+    }
+    // An edit that leaves the role as it is does not rewrite the manifest.
+    if (source != nullptr ? source->membership.role != membership.role : is_member) {
+      members.push_back({.name = record.name, .membership = membership});
+    }
+  }
+  join_sources(manifest, members);
+  return indexes;
+}
+
+void settle_members(const SliceJob& job, std::span<const StreamSource> lines,
+                    SliceManifest& manifest, SliceOutcome& outcome) {
+  for (MergedSource& source : manifest.sources) {
+    const SourceRecord* record = job.table->find_record(source.name);
+    // A table that lacks a name is outdated, unless the name was removed before version 2.
+    if (record != nullptr ? record->is_retired : source.membership.edit_number == 0) {
+      source.coverage = std::max(source.coverage, SourceState::kGap);
+    }
+    if (source.get_state() == SourceState::kMissing &&
+        (record == nullptr ||
+         !can_read_source(*record, find_source_line(lines, source.name), job.interval))) {
+      outcome.lacks_unlisted_source = true;
+    }
+    if (record == nullptr) {
+      continue;
+    }
+    const SourceRole role = get_slice_role(*record, &source, job.interval);
+    if (role != record->get_role(job.interval)) {
+      source.membership = std::max(source.membership, {record->edit_number, role});
+      outcome.overrun_names.push_back(source.name);
+    }
+    if (job.interval.begin_ns < record->first_covered_ns &&
+        record->lifetimes.back().overlaps(job.interval) &&
+        (has_events(source) ||
+         (source.coverage == SourceState::kComplete && source.version.index_id != 0))) {
+      outcome.newly_covered_names.push_back(source.name);
+    }
+  }
+}
+
+}  // namespace curlew

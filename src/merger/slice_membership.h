@@ -1,0 +1,24 @@
+#pragma once
+
+#include "merger/slice_update.h"
+
+// Applies the table of lifetimes to the manifest of a slice that this merger owns.
+
+namespace curlew {
+
+/// Returns the end of the times that the events of `listing` can affect. An event far beyond the
+/// watermark does not count until the watermark approaches it.
+[[nodiscard]] std::int64_t get_event_end_ns(const SourceListing& listing);
+
+/// Adds the slice's sources to `manifest`, with their roles. Returns the indexes of the `lines` to
+/// read: those of these sources, and those that may have events in the slice despite their `to`.
+[[nodiscard]] std::vector<std::size_t> select_members(const SliceJob& job,
+                                                      std::span<const StreamSource> lines,
+                                                      bool has_revision, SliceManifest& manifest);
+
+/// Once the sources have been read, expects those that had events after their `to`, and ends the
+/// wait for retired ones. Reports in `outcome` what the table must learn.
+void settle_members(const SliceJob& job, std::span<const StreamSource> lines,
+                    SliceManifest& manifest, SliceOutcome& outcome);
+
+}  // namespace curlew

@@ -1,0 +1,575 @@
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <random>
+#include <ranges>
+
+#include "stream_model.h"
+
+// Runs mergers under faults, and checks each revision and each deletion against the ground truth.
+
+namespace curlew::stream_model {
+
+inline constexpr std::int64_t kFaultTickCount = 300;
+inline constexpr SliceRange kSlices{kFirstSlice,
+                                    kFirstSlice + kFaultTickCount* kTickNs / kGrid.length_ns};
+
+/// What the runs have exercised.
+struct Coverage {
+  std::size_t sealed_count = 0;
+  std::size_t join_count = 0;
+  std::size_t inherited_deletion_count = 0;
+  std::size_t takeover_count = 0;
+  std::size_t fall_count = 0;  ///< From complete to gap.
+  std::size_t recovery_count = 0;
+  std::size_t final_gap_count = 0;
+  std::size_t expiry_count = 0;
+};
+
+class World {
+ public:
+  World(std::uint32_t seed, Coverage& coverage) : random_(seed), coverage_(coverage) {
+    mergers_.resize(1 + draw_index(5));
+    create_sources(1 + draw_index(4));
+    copy_count_ = 1 + static_cast<std::uint32_t>(draw_index(2));
+    // With both, events are lost for good.
+    loses_disks_ = draw_index(2) == 0;
+  }
+
+  virtual ~World() = default;
+
+  /// Without faults, but each source's watermark lags by its own time. Returns the most merges of
+  /// any slice.
+  int run_lagging_scenario() {
+    has_faults_ = false;
+    create_sources(20);
+    for (Source& source : sources_) {
+      source.lag_ns = static_cast<std::int64_t>(draw_index(200)) * kTickNs;
+      source.listing.watermark_ns -= source.lag_ns;
+    }
+    for (std::int64_t tick = 0; tick < kFaultTickCount + 300; ++tick) {
+      for (Source& source : sources_) {
+        source.append_event(now_ns_ - source.lag_ns);
+      }
+      run_tick();
+    }
+    check_final_revisions();
+    return std::ranges::max(merge_counts_ | std::views::values);
+  }
+
+  void run_scenario() {
+    for (std::int64_t tick = 0; tick < kFaultTickCount; ++tick) {
+      inject_fault();
+      inject_further_fault();
+      run_tick();
+    }
+    has_faults_ = false;
+    std::ranges::fill(source_partitions_, 0);
+    for (Source& source : sources_) {
+      source.is_stalled = source.is_damaging = false;
+    }
+    for (Merger& merger : mergers_) {
+      merger.is_paused = false;
+      merger.is_served = true;
+      merger.partition = 0;
+    }
+    end_further_faults();
+    const auto is_idle = [](const Merger& merger) {
+      return merger.scheduler && merger.scheduler->is_finished();
+    };
+    for (int tick = 0, idle_count = 0; idle_count < 50; ++tick) {
+      ASSERT_LT(tick, 3000) << "the mergers never become idle";
+      run_tick();
+      idle_count = std::ranges::all_of(mergers_, is_idle) ? idle_count + 1 : 0;
+    }
+    check_final_revisions();
+  }
+
+ protected:
+  virtual void inject_further_fault() {}
+  virtual void end_further_faults() {}
+
+  Source& add_source(std::string name) {
+    source_partitions_.push_back(0);
+    return sources_.emplace_back(Source{.name = std::move(name), .writer_id = sources_.size() + 1});
+  }
+
+  void create_sources(std::size_t count) {
+    sources_.clear();
+    source_partitions_.clear();
+    lists_.assign(1, {});
+    for (std::size_t index = 0; index < count; ++index) {
+      lists_[0].push_back(
+          {add_source(fmt::format("host{:02}", index)).name, std::to_string(index)});
+    }
+  }
+
+  /// A line's location is the index of its source.
+  std::size_t get_source_index(std::size_t merger_index, std::size_t line_index) const {
+    return std::stoul(lists_[mergers_[merger_index].list_index][line_index].location);
+  }
+
+  static void kill_merger(Merger& merger) {
+    merger.scheduler.reset();
+    merger.jobs.clear();
+  }
+
+  class Io final : public SliceIo {
+   public:
+    Io(World& world, std::size_t index, const SliceJob& job)
+        : world_(world), index_(index), job_(job) {}
+
+    Result<RevisionList> fetch_revisions() override {
+      RevisionList list;
+      for (std::size_t count = 0; count < world_.mergers_.size(); ++count) {
+        const std::size_t index = (index_ + count) % world_.mergers_.size();
+        const auto& manifests = world_.mergers_[index].disk.manifests;
+        if (count != 0 && !world_.mergers_[index_].reachable_peers[index]) {
+          continue;
+        }
+        if (count != 0 && (!world_.can_reach(index_, index) || world_.draw_fault(30))) {
+          list.has_failure = true;
+        } else if (manifests.contains(job_.slice_index)) {
+          list.revisions.push_back({index, count == 0, manifests.at(job_.slice_index)});
+        }
+      }
+      return list;
+    }
+
+    Result<std::string> load_data(const StoredRevision& revision) override {
+      if (!revision.is_local && world_.draw_fault(10)) {
+        return "the download failed";
+      }
+      loaded_ids_.insert(revision.manifest.data.id);
+      return "";
+    }
+
+    std::vector<Result<SourceListing>> list_sources(std::span<const std::size_t> indexes) override {
+      std::vector<Result<SourceListing>> listings;
+      for (const std::size_t source_index : indexes) {
+        listings.push_back(world_.list_source(index_, source_index, job_.interval));
+      }
+      return listings;
+    }
+
+    Result<std::optional<MergedData>> merge_revision(std::span<const MergeBase> bases,
+                                                     std::span<NewBlocks> blocks) override {
+      Events events;
+      for (NewBlocks& file : blocks) {
+        for (const ListedRange& range : file.ranges) {
+          const Source& source =
+              world_.sources_[world_.get_source_index(index_, file.source_index)];
+          if (source.files[range.file.header.file_index].is_gone) {
+            file.error = "gone";
+            file.is_file_gone = true;
+            break;
+          }
+          if (source.is_damaging && world_.draw_fault(2)) {
+            file.error = "damaged";
+            file.has_timed_out = world_.draw_fault(2);
+            break;
+          }
+          events.emplace(SourceFileKey{file.source_name, range.file.get_id()}, range.begin_offset);
+          file.end_offset = range.end_offset;
+        }
+      }
+      if (events.empty() && bases.size() == 1) {
+        return std::nullopt;
+      }
+      ++world_.merge_counts_[job_.slice_index];
+      world_.coverage_.join_count += bases.size() > 1 ? 1 : 0;
+      for (const MergeBase& base : bases) {
+        EXPECT_TRUE(loaded_ids_.contains(base.manifest->data.id));
+        for (const auto& event : world_.data_[base.manifest->data.id]) {
+          if (std::ranges::binary_search(base.files, event.first)) {
+            events.insert(event);
+          }
+        }
+      }
+      std::map<SourceFileKey, std::uint64_t> counts;
+      for (const auto& event : events) {
+        ++counts[event.first];
+      }
+      const SliceData data{.id = world_.data_.size(), .totals = {.event_count = events.size()}};
+      world_.data_.push_back(std::move(events));
+      loaded_ids_.insert(data.id);
+      return MergedData{data, {counts.begin(), counts.end()}};
+    }
+
+    Result<> store_revision(const SliceManifest& manifest) override {
+      auto& manifests = world_.mergers_[index_].disk.manifests;
+      const auto previous = manifests.find(job_.slice_index);
+      EXPECT_TRUE(loaded_ids_.contains(manifest.data.id) ||
+                  (previous != manifests.end() && previous->second.data == manifest.data));
+      if (previous != manifests.end()) {
+        EXPECT_TRUE(manifest.includes_revision(previous->second));
+        const bool has_gap = std::ranges::any_of(manifest.sources, [](const MergedSource& source) {
+          return std::ranges::any_of(source.files, &MergedFile::has_gap);
+        });
+        EXPECT_TRUE(std::ranges::includes(world_.data_[manifest.data.id],
+                                          world_.data_[previous->second.data.id]) ||
+                    (world_.loses_blocks_ && has_gap));
+        const auto states = std::pair(previous->second.get_state(), manifest.get_state());
+        world_.coverage_.fall_count +=
+            states == std::pair(SourceState::kComplete, SourceState::kGap);
+        world_.coverage_.recovery_count +=
+            states == std::pair(SourceState::kGap, SourceState::kComplete);
+      }
+      world_.check_revision(manifest);
+      world_.coverage_.takeover_count +=
+          job_.is_owner && job_.slice_index % world_.mergers_.size() != index_ ? 1 : 0;
+      manifests[job_.slice_index] = manifest;
+      return {};
+    }
+
+   private:
+    World& world_;
+    std::size_t index_;
+    const SliceJob& job_;
+    std::set<std::uint64_t> loaded_ids_;
+  };
+
+  std::size_t draw_index(std::size_t count) { return random_() % count; }
+  bool draw_fault(std::size_t odds) { return has_faults_ && draw_index(odds) == 0; }
+
+  bool can_reach(std::size_t from, std::size_t to) const {
+    return mergers_[to].is_served && mergers_[from].partition == mergers_[to].partition;
+  }
+
+  Result<SourceListing> list_source(std::size_t merger_index, std::size_t line_index,
+                                    const StreamInterval& interval) {
+    Merger& merger = mergers_[merger_index];
+    const std::size_t source_index = get_source_index(merger_index, line_index);
+    if (source_partitions_[source_index] != merger.partition ||
+        sources_[source_index].is_destroyed) {
+      merger.scheduler->observe_source(line_index, nullptr);
+      return make_failure("unreachable");
+    }
+    const SourceListing listing = sources_[source_index].list_interval(interval);
+    merger.scheduler->observe_source(line_index, &listing);
+    return listing;
+  }
+
+  /// Calls `visit(key, source, file, offset)` for each event of `interval`.
+  void visit_events(const StreamInterval& interval, const auto& visit) const {
+    for (const Source& source : sources_) {
+      for (std::uint64_t file_index = 0; file_index < source.files.size(); ++file_index) {
+        const File& file = source.files[file_index];
+        for (std::uint64_t offset = 1; offset <= file.blocks.size(); ++offset) {
+          if (const auto time_ns = file.blocks[offset - 1].time_ns;
+              interval.overlaps({time_ns, time_ns + 1})) {
+            visit(SourceFileKey{source.name, {source.writer_id, file_index}}, source, file, offset);
+          }
+        }
+      }
+    }
+  }
+
+  static bool has_block(const SliceManifest& manifest, const SourceFileKey& key,
+                        std::uint64_t offset) {
+    const MergedSource* source = manifest.find_source(key.source);
+    const MergedFile* file = source != nullptr ? source->find_file(key.id) : nullptr;
+    return file != nullptr && offset < file->end_offset &&
+           std::ranges::none_of(file->skipped_ranges, [offset](const FileByteRange& range) {
+             return range.overlaps({offset, offset + 1});
+           });
+  }
+
+  /// No merger can expect the event before the host has listed it.
+  static bool is_unannounced(const Source& source, const Block& block) {
+    return block.is_late || block.time_ns >= source.declared_end_ns;
+  }
+
+  /// The invariant: the events are those of the manifest's ranges, and no state is too high.
+  void check_revision(const SliceManifest& manifest) {
+    Events expected;
+    std::map<SourceFileKey, std::uint64_t> counts;
+    visit_events(manifest.interval,
+                 [&](const auto& key, const Source& source, const File& file, auto offset) {
+                   const MergedSource* merged = manifest.find_source(key.source);
+                   if (has_block(manifest, key, offset)) {
+                     expected.emplace(key, offset);
+                     ++counts[key];
+                     coverage_.inherited_deletion_count += file.is_deleted ? 1 : 0;
+                   } else if (merged == nullptr || merged->get_state() == SourceState::kComplete) {
+                     EXPECT_TRUE(is_unannounced(source, file.blocks[offset - 1]))
+                         << "a complete source lacks an event";
+                   }
+                 });
+    EXPECT_EQ(data_[manifest.data.id], expected);
+    for (const Source& source : sources_) {
+      const MergedSource* merged = manifest.find_source(source.name);
+      if (manifest.interval.overlaps({source.lifetime.begin_ns, source.declared_end_ns})) {
+        ASSERT_NE(merged, nullptr);
+        EXPECT_TRUE(merged->get_state() == SourceState::kMissing ||
+                    (merged->get_state() == SourceState::kGap && source.is_destroyed) ||
+                    source.listing.watermark_ns >= manifest.interval.end_ns);
+      }
+    }
+    for (const MergedSource& source : manifest.sources) {
+      for (const MergedFile& file : source.files) {
+        EXPECT_EQ(file.event_count, (counts[{source.name, file.id}]));
+      }
+    }
+    coverage_.sealed_count += manifest.get_state() == SourceState::kMissing ? 1 : 0;
+  }
+
+  /// A merger with an old disk can miss a host's `to`, and then expects it until its replacement.
+  StreamInterval get_unproved_time(const Source& destroyed) const {
+    StreamInterval time{destroyed.index_start_ns, destroyed.lifetime.end_ns};
+    for (const Source& source : sources_) {
+      if (loses_disks_ && source.name == destroyed.name) {
+        time.end_ns = std::max(time.end_ns, source.lifetime.begin_ns);
+      }
+    }
+    return time;
+  }
+
+  /// A slice that has lost nothing is complete, and a complete one has every event once.
+  void check_final_revisions() {
+    const auto merger_count = static_cast<std::uint32_t>(mergers_.size());
+    for (std::int64_t slice = kSlices.begin; slice < kSlices.end && retention_ns_ == kStreamLimit;
+         ++slice) {
+      const StreamInterval interval = kGrid.get_interval(slice);
+      for (std::uint32_t rank = 0; rank < std::min(copy_count_, merger_count); ++rank) {
+        const Disk& disk = mergers_[get_preferred_merger(slice, rank, merger_count)].disk;
+        ASSERT_TRUE(disk.manifests.contains(slice)) << "slice " << slice << ", rank " << rank;
+        const SliceManifest& manifest = disk.manifests.at(slice);
+        bool has_loss = std::ranges::any_of(sources_, [&](const Source& source) {
+          return source.is_destroyed && interval.overlaps(get_unproved_time(source));
+        });
+        Events expected;
+        visit_events(
+            interval, [&](const auto& key, const Source& source, const File& file, auto offset) {
+              const Block& block = file.blocks[offset - 1];
+              has_loss = has_loss || block.is_lost;
+              if (!source.is_destroyed || !block.is_late || has_block(manifest, key, offset)) {
+                expected.emplace(key, offset);
+              }
+            });
+        if (has_loss && manifest.get_state() == SourceState::kGap) {
+          ++coverage_.final_gap_count;
+          continue;
+        }
+        ASSERT_EQ(manifest.get_state(), SourceState::kComplete) << slice;
+        ASSERT_EQ(data_[manifest.data.id], expected) << slice;
+      }
+    }
+  }
+
+  /// The rule of `curlewctl list-merged --copies 1`.
+  void delete_merged_file(std::size_t source_index) {
+    auto& files = sources_[source_index].files;
+    const std::uint64_t file_index = draw_index(files.size());
+    bool is_merged = file_index + 1 < files.size();
+    for (std::uint64_t offset = 1; offset <= files[file_index].blocks.size(); ++offset) {
+      const auto slice = kGrid.get_slice_index(files[file_index].blocks[offset - 1].time_ns);
+      is_merged =
+          is_merged && std::ranges::any_of(mergers_, [&](const Merger& merger) {
+            const auto entry = merger.disk.manifests.find(slice);
+            if (entry == merger.disk.manifests.end()) {
+              return false;
+            }
+            const Source& source = sources_[source_index];
+            return has_block(entry->second, {source.name, {source.writer_id, file_index}},
+                             offset) &&
+                   entry->second.find_source(source.name)->get_state() == SourceState::kComplete;
+          });
+    }
+    files[file_index].is_deleted = files[file_index].is_deleted || is_merged;
+  }
+
+  void inject_fault() {
+    Merger& merger = mergers_[draw_index(mergers_.size())];
+    const std::size_t source_index = draw_index(sources_.size());
+    Source& source = sources_[source_index];
+    if (!loses_disks_ && !loses_blocks_) {
+      delete_merged_file(source_index);
+    }
+    switch (draw_index(40)) {
+      case 0:
+        return kill_merger(merger);
+      case 1:
+        merger.disk = !loses_disks_ || (keeps_first_disk_ && &merger == mergers_.data())
+                          ? merger.disk
+                      : draw_index(2) == 0 ? Disk{}
+                                           : merger.backup;
+        return kill_merger(merger);
+      case 2:
+        merger.backup = merger.disk;
+        return;
+      case 3:
+        merger.is_paused = !merger.is_paused && draw_fault(2);
+        return;
+      case 4:
+        merger.is_served = !merger.is_served || draw_fault(2);
+        return;
+      case 5:
+        merger.partition = static_cast<int>(draw_index(2));
+        return;
+      case 6:
+        source_partitions_[source_index] = static_cast<int>(draw_index(2));
+        return;
+      case 7:
+        source.is_stalled = !source.is_stalled && draw_fault(2);
+        return;
+      case 8:
+        source.is_damaging = !source.is_damaging;
+        return;
+      case 9:
+        source.listing.version = {.index_id = source.listing.version.index_id + 1};
+        source.listing.late_changes.clear();
+        return;
+      case 10:
+      case 11:
+      case 12:
+        return source.append_event(kStartNs +
+                                   static_cast<std::int64_t>(draw_index(now_ns_ - kStartNs + 1)));
+      default:
+        return;
+    }
+  }
+
+  void run_tick() {
+    for (Source& source : sources_) {
+      if (draw_fault(2)) {
+        source.append_event(now_ns_ + static_cast<std::int64_t>(draw_index(kTickNs)));
+      }
+      if (draw_fault(10)) {
+        source.files.emplace_back();
+      }
+      if (!source.is_stalled && draw_index(2) == 0) {
+        source.listing.watermark_ns = now_ns_ - kTickNs - source.lag_ns;
+      }
+    }
+    now_ns_ += kTickNs;
+    for (std::size_t index = 0; index < mergers_.size(); ++index) {
+      Merger& merger = mergers_[index];
+      if (!merger.is_paused &&
+          (merger.scheduler || draw_index(30) == 0 || now_ns_ == kStartNs + kTickNs)) {
+        run_merger(index);
+      }
+    }
+  }
+
+  Result<> start_merger(std::size_t index) {
+    Merger& merger = mergers_[index];
+    const std::vector<StreamSource>& lines = lists_[merger.list_index];
+    std::vector<StreamSettings> peer_settings;
+    for (std::size_t peer = 0; peer < mergers_.size(); ++peer) {
+      if (const auto& settings = mergers_[peer].disk.settings;
+          peer != index && settings && can_reach(index, peer)) {
+        peer_settings.push_back(*settings);
+      }
+    }
+    const MergerStart start{
+        .options = {.grid = kGrid,
+                    .first_slice = kSlices.begin,
+                    .sources = lines,
+                    .merger_count = static_cast<std::uint32_t>(mergers_.size())},
+        .stored = merger.disk.settings,
+        .current_slice = kGrid.get_slice_index(now_ns_)};
+    CURLEW_ASSIGN_OR_RETURN(merger.tracker, SettingsTracker::start_run(start, peer_settings));
+    merger.disk.settings = merger.tracker->get_settings();
+    // As without --from and without settings.
+    const std::int64_t first_slice = retention_ns_ != kStreamLimit && index != 0 && draw_fault(2)
+                                         ? kGrid.get_slice_index(now_ns_ + merger.clock_offset_ns)
+                                         : kSlices.begin;
+    merger.scheduler.emplace(
+        SchedulerOptions{.grid = kGrid,
+                         .slices = {first_slice, kSlices.end},
+                         .merger_index = static_cast<std::uint32_t>(index),
+                         .merger_count = static_cast<std::uint32_t>(mergers_.size()),
+                         .copy_count = copy_count_,
+                         .run_id = random_(),
+                         .start_delay_ns = 3 * kTickNs,
+                         .takeover_timeout_ns = 10 * kTickNs,
+                         .retention_ns = retention_ns_,
+                         .max_background_job_count = 2,
+                         .resumed_slice = merger.disk.status.value_or(MergerStatus{}).next_slice},
+        lines.size());
+    for (std::size_t line_index = 0; line_index < lines.size(); ++line_index) {
+      merger.scheduler->set_source_end(line_index, lines[line_index].lifetime.end_ns);
+    }
+    return {};
+  }
+
+  /// An old disk may refuse the current list. The operator then goes back to an earlier one.
+  void restart_merger(std::size_t index) {
+    kill_merger(mergers_[index]);
+    while (!start_merger(index)) {
+      ASSERT_NE(mergers_[index].list_index--, 0U);
+    }
+  }
+
+  void apply_retention(Merger& merger) {
+    coverage_.expiry_count += std::erase_if(merger.disk.manifests, [&](const auto& entry) {
+      const bool is_expired = entry.first < merger.scheduler->get_oldest_used_slice();
+      EXPECT_TRUE(!is_expired || entry.second.interval.end_ns <= now_ns_ - retention_ns_);
+      return is_expired;
+    });
+  }
+
+  void run_merger(std::size_t index) {
+    Merger& merger = mergers_[index];
+    if (!merger.scheduler) {
+      restart_merger(index);
+    }
+    SliceScheduler& scheduler = *merger.scheduler;
+    merger.reachable_peers.assign(mergers_.size(), false);
+    for (std::size_t peer = 0; peer < mergers_.size(); ++peer) {
+      if (const auto& status = mergers_[peer].disk.status; peer != index) {
+        merger.reachable_peers[peer] = status && can_reach(index, peer);
+        const auto& settings = mergers_[peer].disk.settings;
+        if (can_reach(index, peer)) {
+          merger.tracker->observe_peer(peer, settings ? &*settings : nullptr);
+        }
+        scheduler.observe_peer(peer, merger.reachable_peers[peer] ? &*status : nullptr);
+      }
+    }
+    merger.tracker->update_scheduler(scheduler);
+    scheduler.advance_time(now_ns_ + merger.clock_offset_ns);
+    apply_retention(merger);
+    for (const std::size_t source_index : scheduler.list_sources_to_poll()) {
+      std::ignore = list_source(index, source_index, {});
+    }
+    // A job starts, performs its I/O and finishes at three separate times.
+    for (int step = 0; step < 8; ++step) {
+      const std::size_t slot = draw_index(4);
+      if (slot >= merger.jobs.size()) {
+        if (std::optional<SliceJob> job = scheduler.start_job()) {
+          merger.jobs.push_back({std::move(*job)});
+        }
+      } else if (RunningJob& running = merger.jobs[slot]; running.outcome) {
+        scheduler.finish_job(running.job, *running.outcome);
+        merger.tracker->observe_outcome(running.job, *running.outcome);
+        merger.jobs.erase(merger.jobs.begin() + static_cast<std::ptrdiff_t>(slot));
+      } else {
+        Io io(*this, index, running.job);
+        running.outcome = update_slice(running.job, lists_[merger.list_index], io).value();
+      }
+    }
+    merger.disk.settings = merger.tracker->get_settings();
+    merger.disk.status = scheduler.update_status();
+  }
+
+  std::mt19937_64 random_;
+  Coverage& coverage_;
+  std::vector<std::vector<StreamSource>> lists_;  ///< The versions of the sources file.
+  std::vector<Source> sources_;
+  std::vector<int> source_partitions_;
+  std::vector<Merger> mergers_;
+  std::vector<Events> data_;                  ///< By SliceData::id.
+  std::map<std::int64_t, int> merge_counts_;  ///< By slice.
+  std::uint32_t copy_count_ = 1;
+  std::int64_t retention_ns_ = kStreamLimit;
+  bool loses_disks_ = false;
+  bool keeps_first_disk_ = false;
+  bool loses_blocks_ = false;
+  bool has_faults_ = true;
+  std::int64_t now_ns_ = kStartNs;
+};
+
+}  // namespace curlew::stream_model
