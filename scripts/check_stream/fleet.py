@@ -4,7 +4,6 @@ import contextlib
 import itertools
 import json
 import random
-import re
 import socket
 import subprocess
 import sys
@@ -321,9 +320,6 @@ class Fleet(contextlib.ExitStack):
             self.record.lost_ids = np.setdiff1d(self.record.lost_ids, restored_ids)
 
     def record_readers(self) -> None:
-        for path in self.directory.glob("logs/reader.*.log"):
-            times = re.findall(r"slice from (\S+)Z has further events, but", path.read_text())
-            self.record.diverged_starts_ns.update(np.array(times, "datetime64[ns]").tolist())
         for run in self.record.readers:
             log_path = self.directory / f"logs/{run.name}.revisions"
             record.load_new_revisions(run, log_path, self.record.sources)

@@ -70,7 +70,6 @@ class Record:
     lost_ids: Array = dataclasses.field(default_factory=lambda: np.zeros(0, "<u8"))
     lost_host: str = ""
     disk_loss_ns: int = 0  # When that host's new index existed.
-    diverged_starts_ns: set[int] = dataclasses.field(default_factory=set)  # As readers report them.
     readers: list[ReaderRun] = dataclasses.field(default_factory=list)
     # For each disk and slice, its manifests in order. None means that it or its data was missing.
     manifests: dict[tuple[str, int], list[Manifest | None]] = dataclasses.field(

@@ -130,18 +130,20 @@ def check_revision(record: Record, revision: Revision, expected: Array) -> Viola
             yield "completeness", f"it lacks timely events of {source}, and does not say so"
 
 
+def reports_lost_disk(record: Record, revision: Revision) -> bool:
+    description = revision.description
+    return bool(
+        description["state"] == "gap"
+        and description["missing_sources"] + description["gap_sources"] == [record.lost_host]
+        and description["from_ns"] <= record.disk_loss_ns
+    )
+
+
 def check_final_revision(record: Record, revision: Revision, expected: Array) -> Violations:
     description = revision.description
     lacking_hosts = description["missing_sources"] + description["gap_sources"]
-    has_gap = description["state"] == "gap" and lacking_hosts == [record.lost_host]
-    has_gap &= description["from_ns"] <= record.disk_loss_ns
-    if description["state"] != "complete" and not has_gap:
+    if description["state"] != "complete" and not reports_lost_disk(record, revision):
         yield "final_state", f"it still lacks {lacking_hosts}"
-    if (
-        description["from_ns"] in record.diverged_starts_ns
-        and is_lost(record, revision.events).any()
-    ):
-        return  # The host's disk and the only copy were both lost, and the reader has said so.
     if len(
         ids := np.setdiff1d(
             expected["event_id"][~is_lost(record, expected)], revision.events["event_id"]
@@ -167,10 +169,14 @@ def check_reader(record: Record, run: ReaderRun, batch: dict[int, Array]) -> Vio
             not earlier and start_ns != run.from_ns + len(latest) * SLICE_NS
         ):
             found.append(("sequence", "a slice was skipped or repeated"))
-        if revision.description["state"] not in run.accepted_states:
+        # The host's disk and a slice's only copy can both be lost after the slice was read.
+        is_later_gap = bool(earlier) and reports_lost_disk(record, revision)
+        if revision.description["state"] not in run.accepted_states and not is_later_gap:
             found.append(("mode", f"the reader took the state {revision.description['state']}"))
-        if earlier and not np.isin(earlier.events["event_id"], revision.events["event_id"]).all():
-            found.append(("inclusion", "a revision lacks events of its predecessor"))
+        if earlier:
+            is_kept = np.isin(earlier.events["event_id"], revision.events["event_id"])
+            if not (is_kept | (is_lost(record, earlier.events) & is_later_gap)).all():
+                found.append(("inclusion", "a revision lacks events of its predecessor"))
         violations += [(start_ns, violation) for violation in found]
         latest[start_ns] = revision
     for start_ns in range(run.from_ns, record.end_ns, SLICE_NS) if run.is_running else ():

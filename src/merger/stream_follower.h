@@ -1,12 +1,13 @@
 #pragma once
 
 #include <chrono>
-#include <deque>
 #include <functional>
 #include <map>
 
 #include "common/byte_stream.h"
+#include "merger/merger_quorum.h"
 #include "merger/merger_set.h"
+#include "merger/revision_selection.h"
 #include "stream/slice_reader.h"
 
 namespace curlew {
@@ -25,7 +26,8 @@ struct FollowerOptions {
 
 struct FollowedSlice {
   SliceManifest manifest;
-  bool replaces_earlier = false;  ///< An earlier revision was returned, and this one includes it.
+  /// An earlier revision was returned. This one includes it, except for sources with a gap.
+  bool replaces_earlier = false;
   std::uint64_t added_event_count = 0;  ///< Since that one.
   std::optional<SliceReader> events;
 };
@@ -39,51 +41,53 @@ struct StreamStart {
 [[nodiscard]] Result<StreamStart> wait_for_stream(MergerSet& mergers);
 
 /// Follows the stream across its mergers. It returns each slice once, in order, and again for each
-/// revision that adds events, marks further ones as uncertain or raises its state.
+/// revision that adds events, marks further ones as uncertain or changes its state.
 class StreamFollower {
  public:
   [[nodiscard]] static Result<StreamFollower> open_stream(FollowerOptions options);
 
-  /// Blocks. Returns std::nullopt after `to_ns`.
+  /// Blocks. Returns std::nullopt after `to_ns`, once no known revision is left to return.
   [[nodiscard]] Result<std::optional<FollowedSlice>> read_slice();
 
  private:
-  struct ReturnedSlice {
-    std::uint64_t event_count = 0;
-    std::uint64_t uncertain_count = 0;
-    SourceState state = SourceState::kMissing;
-  };
+  static constexpr std::size_t kMaxRecentManifestSize = std::size_t{64} << 20;
 
   StreamFollower() = default;
 
+  /// Waits up to 10 s for a quorum.
+  [[nodiscard]] Result<std::int64_t> wait_for_first_slice();
   [[nodiscard]] Result<> poll_changes();
+  /// Fails if a returned slice has not kept `min_state`.
+  [[nodiscard]] Result<> check_revisions() const;
   /// Returns a revision of the slice that can be returned now, if there is one.
   [[nodiscard]] Result<std::optional<FollowedSlice>> examine_slice(std::int64_t slice_index);
-  [[nodiscard]] bool is_successor(std::int64_t slice_index, const SliceManifest& manifest) const;
-  [[nodiscard]] Result<> explain_wait(const RevisionList& list);
-  /// Returns an empty manifest for a slice that is no longer among the recent ones.
-  [[nodiscard]] SliceManifest decode_returned_manifest(std::int64_t slice_index) const;
-  /// No revision succeeds one whose copies and stamp files are all lost, so a message replaces it.
-  void report_divergence(std::int64_t slice_index, const RevisionList& list) const;
-  void remember_slice(std::int64_t slice_index, const SliceManifest& manifest);
+  [[nodiscard]] SliceKnowledge take_knowledge(std::int64_t slice_index);
+  /// Returns std::nullopt, and adds to `warnings`, if the revision's data cannot be read.
+  [[nodiscard]] Result<std::optional<FollowedSlice>> load_slice(std::int64_t slice_index,
+                                                                StoredRevision revision,
+                                                                std::vector<std::string>& warnings);
+  [[nodiscard]] Result<> explain_wait(std::int64_t slice_index, const SliceManifest& awaited,
+                                      const std::vector<std::string>& warnings, bool has_quorum);
+  void advance_slice();
 
   FollowerOptions options_;
   std::unique_ptr<MergerSet> mergers_;
+  MergerQuorum quorum_;
   SliceGrid grid_;
   SliceRange slices_;
   std::int64_t next_slice_ = 0;
   std::vector<std::optional<MergerStatus>> statuses_;
-  std::string unreachable_reason_;  ///< Of any merger; empty if all are reachable.
   SliceSet changed_slices_;
   SliceSet retried_slices_;
+  /// The join of the manifests of each slice of which a revision is still to be returned.
+  std::map<std::int64_t, SliceManifest> pending_slices_;
   bool has_reported_wait_ = false;  ///< For `next_slice_`.
+  bool has_missed_revision_ = false;
   bool prefers_revision_ = false;
   std::chrono::steady_clock::time_point poll_time_;
   std::chrono::steady_clock::time_point retry_time_;
   std::chrono::steady_clock::time_point warning_time_;
-  std::deque<ReturnedSlice> returned_slices_;       ///< From `slices_.begin`.
-  std::map<std::int64_t, Bytes> recent_manifests_;  ///< Encoded.
-  std::size_t recent_manifest_size_ = 0;
+  ReturnedSlices returned_slices_{kMaxRecentManifestSize};
 };
 
 }  // namespace curlew

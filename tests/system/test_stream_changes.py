@@ -302,7 +302,8 @@ def test_reader_reports_further_events_of_a_slice_that_has_lost_others(
         stream.remove_mergers()
         stream.write_file("b/late.stamps", [stream.start_ns + 200_000_000])
         stream.start_mergers()
-        wait_until(lambda: "has further events, but" in output_path.read_text(), "the message")
+        message = "with 1 further event. It may have lost events of a."
+        wait_until(lambda: message in output_path.read_text(), "the message")
 
 
 @pytest.mark.parametrize("offset_s", [-3600, 3600])

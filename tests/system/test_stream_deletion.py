@@ -21,8 +21,13 @@ def merge_one_file(stream: DirectoryStream) -> Path:
     return stream.directory / "a/feed.stamps"
 
 
+def list_slice_files(stream: DirectoryStream, merger: str, suffix: str) -> list[Path]:
+    pattern = f"slices/*/{stream.start_ns // SLICE_NS}.*{suffix}"
+    return list((stream.directory / merger).glob(pattern))
+
+
 def find_slice_file(stream: DirectoryStream, merger: str, suffix: str) -> Path:
-    (path,) = (stream.directory / merger).glob(f"slices/*/{stream.start_ns // SLICE_NS}.*{suffix}")
+    (path,) = list_slice_files(stream, merger, suffix)
     return path
 
 

@@ -1,0 +1,77 @@
+"""A reader never exits with 0 without events that it knows of, or that a quorum would show."""
+
+import shutil
+import subprocess
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+from programs import Process, start_program, wait_until
+from test_stream_changes import SECOND_NS, DirectoryStream, daemon_host, stream
+from test_stream_deletion import find_slice_file, list_slice_files, merge_one_file
+
+__all__ = ["daemon_host", "stream"]
+
+
+@contextmanager
+def start_waiting_reader(stream: DirectoryStream, *arguments: object) -> Iterator[Process]:
+    """Returns once the reader has said that it waits."""
+    log_path = stream.directory / "reader.log"
+    with (
+        log_path.open("w") as log,
+        start_program(
+            *("curlewctl", "follow", *stream.merger_options, "--no-header", *arguments),
+            *("--from", stream.start_ns, "--to", stream.start_ns + SECOND_NS),
+            cwd=stream.directory,
+            stdout=subprocess.PIPE,
+            stderr=log,
+        ) as reader,
+    ):
+        wait_until(lambda: reader.poll() is not None or "waiting" in log_path.read_text(), "a wait")
+        assert reader.poll() is None, log_path.read_text()
+        yield reader
+
+
+def count_rows(reader: Process) -> int:
+    output = reader.communicate(timeout=60)[0]
+    assert reader.returncode == 0
+    return output.count("\n")
+
+
+def hide_file(path: Path) -> Path:
+    return path.rename(path.with_name("hidden"))
+
+
+def test_older_revision_does_not_replace_one_that_cannot_be_downloaded(
+    stream: DirectoryStream,
+) -> None:
+    merge_one_file(stream)
+    stream.kill_process("merger1")
+    stream.write_file("a/late.stamps", [stream.start_ns + 300_000_000])
+    wait_until(lambda: stream.read_manifests()[0]["event_count"] == 101, "the late event")
+    wait_until(lambda: len(list_slice_files(stream, "merger0", "slice")) == 1, "the old data's end")
+    stream.kill_process("merger0")
+    data_path = find_slice_file(stream, "merger0", "slice")
+    hidden_path = hide_file(data_path)
+    with start_waiting_reader(stream) as reader:
+        hidden_path.rename(data_path)
+        assert count_rows(reader) == 101
+
+
+def test_gap_and_default_start_need_a_quorum(stream: DirectoryStream) -> None:
+    merge_one_file(stream).unlink()
+    stream.kill_process("merger0")
+    stream.kill_process("merger1")
+    # Merger 1 recomputes the slices by itself, without the file.
+    shutil.rmtree(stream.directory / "merger1")
+    both_options, stream.merger_options = stream.merger_options, ["--merger=merger1"]
+    stream.start_merger(1, "a a\nb b\n", "--copies=1")
+    wait_until(lambda: stream.read_manifests()[0]["state"] == "gap", "the gap")
+    stream.merger_options = both_options
+    status_path = stream.directory / "merger0/status"
+    hidden_path = hide_file(status_path)
+    with start_waiting_reader(stream, "--accept-gaps") as reader:
+        result = stream.run_follow("--accept-gaps")
+        assert (result.returncode, "--from is required" in result.stderr) == (1, True)
+        hidden_path.rename(status_path)
+        assert count_rows(reader) == 100
