@@ -59,7 +59,7 @@ void read_phc_keys(const TomlValue& table, ServerConfig& server) {
   if (server.min_delays != MinDelays{}) {
     table.find_key("phc").report_error("a hardware clock has no path, and so no minimum delay");
   }
-  if (server.max_error && paths.error_bound_file.empty()) {
+  if (server.max_error) {
     server.ptp.max_master_offset = *server.max_error;
   } else if (paths.error_bound_file.empty()) {
     table.find_key("phc").report_error(

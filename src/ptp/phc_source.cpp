@@ -131,8 +131,11 @@ std::string PhcSource::describe_unusable_reading(const Poll& poll,
       reading.clock_time >= kTimestampLimit) {
     return "its device returned an invalid time";
   }
+  if ((reading.error_bound || !settings_.uses_ptp4l) && reading.error_bound <= Duration{}) {
+    return "its device reports no error bound";
+  }
   if (!settings_.uses_ptp4l) {
-    return reading.error_bound > Duration{} ? "" : "its device reports no error bound";
+    return "";
   }
   // ptp4l stays SLAVE for as long as Announce messages arrive.
   const Duration ingress_time{poll.servo.ingress_time_ns};

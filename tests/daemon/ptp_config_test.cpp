@@ -45,6 +45,15 @@ TEST_F(PtpConfigTest, ReadsBothKindsWithTheirDefaults) {
   EXPECT_EQ(config.get_vote_count(), 3U);
 }
 
+TEST_F(PtpConfigTest, MaxErrorLimitsTheOffsetBesideAnErrorBoundFile) {
+  const DaemonConfig config =
+      load_tables(
+          "{phc = '/dev/ptp100', max_error = '1us', error_bound_file = '/bound', "
+          "ptp4l_socket = '/run/ptp4l'}")
+          .value();
+  EXPECT_EQ(config.servers[0].ptp.max_master_offset, 1us);
+}
+
 TEST_F(PtpConfigTest, NamesEachMissingOrMisplacedKey) {
   expect_error("{protocol = 'ptp', address = 'a'}", "requires max_error");
   expect_error("{phc = '/dev/ptp100'}", "requires max_error");

@@ -71,6 +71,16 @@ TEST_F(HardwareClockTest, DeviceWithAnErrorBoundNeedsNeitherPtp4lNorMaxError) {
   EXPECT_FALSE(undeclared_bound);
 }
 
+TEST_F(HardwareClockTest, ZeroErrorBoundIsNoEvidenceBesidePtp4l) {
+  const PtpPeer& peer = use_only_peer(SourceKind::kPhc);
+  settings.servers[0].max_error.reset();
+  device_error_bound = 0us;
+  start_host();
+  EXPECT_EQ(count_exchanges(peer, 5s), 0);
+  device_error_bound = 30us;
+  EXPECT_GE(count_exchanges(peer, 5s), 3);
+}
+
 TEST_F(HardwareClockTest, DevicesWithoutPtp4lDenyNoLeapSecond) {
   for (const std::size_t index : {0, 1, 2, 3}) {
     add_peer(index, SourceKind::kPhc).server.state.is_tai = false;
