@@ -1,6 +1,6 @@
 # Old denials outvoted a late announcement of a leap second
 
-**Status:** fixed; `OutageAfterTheDenialsIsOneSecondWrongUntilTheServersReturn` tests the limit.
+**Status:** fixed. Release 0.7.0 also closed the limit below, by [requiring final denials always](leap-vote.md); `OutageAfterTheDenialsEndsHoldoverAtMidnight` tests that.
 
 - **Found by** a model tester as a lead; reproduced in virtual time by a model developer.
 - **Showed as** holdover answers that were 1 s wrong. Six servers denied the leap second until 19 s before it. Two then announced it, and four went silent.

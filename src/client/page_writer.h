@@ -102,18 +102,30 @@ class BasicPageWriter {
   }
 
   /// Ends the newest segment's answers and interval at `end_counter`, or now if that has passed.
-  /// Readers have no answer during the commit.
+  /// Readers keep their answers until then, during the call too.
   const Segment& shorten_segment(std::uint64_t end_counter) {
-    const Segment& previous = get_newest_segment();
-    if (build_shortened_segment(previous, end_counter) == previous) {
-      return previous;
+    const Segment previous = get_newest_segment();
+    const Segment shortened = build_shortened_segment(previous, end_counter);
+    if (shortened == previous) {
+      return get_newest_segment();
     }
-    prepare_successor(build_shortened_segment(previous, end_counter));
+    // The copy starts in the past, so an open commit of it would end the answers at once. A segment
+    // without answers first fixes the end, after which the copy changes nothing for a reader.
+    const std::uint64_t fence_counter = is_counter_before(previous.start_counter, end_counter)
+                                            ? end_counter
+                                            : previous.start_counter + 1;
+    prepare_successor(build_unsynchronized_segment(find_successor_start(previous, fence_counter)));
     Memory::store_and_fence(page_->head, page_->head + 1);
-    if (const std::uint64_t now = read_ticks_(); !is_counter_before(now, end_counter)) {
+    if (const std::uint64_t now = read_ticks_(); !is_counter_before(now, fence_counter)) {
       prepare_successor(build_shortened_segment(previous, now + 1));
+      commit_successor();
+      return get_newest_segment();
     }
     commit_successor();
+    prepare_successor(shortened);
+    commit_successor();
+    // No reader selects the first segment any more, and it must not count as an interruption.
+    store_segment(get_sequence() - 1, shortened);
     return get_newest_segment();
   }
 
@@ -235,10 +247,12 @@ class BasicPageWriter {
     Memory::store(page_->counter_key, compute_counter_key(counter_.kind, counter_.boot_id));
   }
 
-  void prepare_successor(const Segment& segment) {
-    Segment& slot = page_->segments[(get_sequence() + 1) % kSegmentRingSize];
+  void store_segment(std::uint64_t sequence, const Segment& segment) {
+    Segment& slot = page_->segments[sequence % kSegmentRingSize];
     visit_segment_fields([&](auto field) { Memory::store(slot.*field, segment.*field); });
   }
+
+  void prepare_successor(const Segment& segment) { store_segment(get_sequence() + 1, segment); }
 
   void commit_successor() { Memory::store(page_->head, 2 * (get_sequence() + 1)); }
 

@@ -19,6 +19,9 @@ struct RelayState {
   int leap_seconds = 0;
   /// Whether the proved interval is narrower than it is without declarations.
   bool rests_on_declaration = false;
+  /// Whether a quorum denies a leap second, too early to decide the month's end. Requires that
+  /// `leap_seconds` is 0.
+  bool has_provisional_denial = false;
 
   bool operator==(const RelayState&) const = default;
 };
@@ -27,7 +30,8 @@ struct RelayState {
 /// or limit is computed from that field, and its value changes by under 2^-49 of itself.
 constexpr void store_relay_state(const RelayState& state, Segment& segment) {
   const std::uint64_t bits =
-      static_cast<std::uint64_t>(state.leap_seconds + 1) | (state.rests_on_declaration ? 4U : 0U);
+      (state.has_provisional_denial ? 3U : static_cast<std::uint64_t>(state.leap_seconds + 1)) |
+      (state.rests_on_declaration ? 4U : 0U);
   segment.rate_ppb =
       std::bit_cast<double>((std::bit_cast<std::uint64_t>(segment.rate_ppb) & ~7ULL) | bits);
   segment.flags |= kRelayFlag;
@@ -36,11 +40,13 @@ constexpr void store_relay_state(const RelayState& state, Segment& segment) {
 /// Returns std::nullopt if `segment` has no answers or is not from a relay's daemon.
 [[nodiscard]] constexpr std::optional<RelayState> load_relay_state(const Segment& segment) {
   const auto bits = std::bit_cast<std::uint64_t>(segment.rate_ppb);
-  if (segment.span_ticks == 0 || (segment.flags & kRelayFlag) == 0 || (bits & 3) == 3) {
+  if (segment.span_ticks == 0 || (segment.flags & kRelayFlag) == 0) {
     return std::nullopt;
   }
-  return RelayState{.leap_seconds = static_cast<int>(bits & 3) - 1,
-                    .rests_on_declaration = (bits & 4) != 0};
+  const bool has_provisional_denial = (bits & 3) == 3;
+  return RelayState{.leap_seconds = has_provisional_denial ? 0 : static_cast<int>(bits & 3) - 1,
+                    .rests_on_declaration = (bits & 4) != 0,
+                    .has_provisional_denial = has_provisional_denial};
 }
 
 }  // namespace curlew

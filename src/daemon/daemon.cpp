@@ -118,12 +118,11 @@ void Daemon::start_host(const LoadedCalibrations& calibrations) {
   host_settings_.guards.may_have_moved_page =
       !calibrations.generations.empty() &&
       may_have_moved(config_.runtime_directory, config_.state_directory);
-  host_settings_.page_settings_counter = page_settings_.get_inherited_counter();
+  host_settings_.settings_record = page_settings_.get_record();
   host_settings_.distrust_record = distrust_file_.get_record();
   copy_lookups_to_settings();
-  settings_counter_ = page_.counter.read_ticks();
   host_ = std::make_unique<Host>(host_settings_, calibrations, page_writer_, nonce_source_,
-                                 static_cast<HostActions&>(*this), settings_counter_);
+                                 static_cast<HostActions&>(*this), page_.counter.read_ticks());
   path_monitor_ = {host_->get_counter_scale(),
                    host_settings_.counter_identity.nominal_ticks_per_second};
 }

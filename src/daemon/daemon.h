@@ -9,11 +9,10 @@
 #include "daemon/counter_file.h"
 #include "daemon/counter_monitor.h"
 #include "daemon/daemon_platform.h"
-#include "daemon/distrust_file.h"
 #include "daemon/output.h"
-#include "daemon/page_settings.h"
 #include "daemon/path_monitor.h"
 #include "daemon/published_page.h"
+#include "daemon/record_file.h"
 #include "daemon/runtime_link.h"
 #include "daemon/server_links.h"
 #include "daemon/signal_receiver.h"
@@ -61,6 +60,7 @@ class Daemon final : private HostActions {
   void read_hardware_clock(std::size_t server_index, const PhcRequest& request) override;
   void start_save(ByteView encoded_calibration) override;
   void write_distrust_record(ByteView record) override { distrust_file_.set_record(record); }
+  void write_settings_record(ByteView record) override;
   void handle_exchange(const Exchange& exchange) override;
   void handle_publication(const Segment& segment) override;
   [[nodiscard]] bool needs_undeclared_bound() const override;
@@ -112,14 +112,12 @@ class Daemon final : private HostActions {
   /// Set by a jump before the start, until the first check of the runtime files.
   bool has_startup_jump_ = false;
   PageWriter page_writer_;
-  PageSettingsFile page_settings_{config_};
-  DistrustFile distrust_file_{config_.runtime_directory};
+  RecordFile page_settings_{config_.runtime_directory / "settings"};
+  RecordFile distrust_file_{config_.runtime_directory / "distrust"};
   bool needs_runtime_link_ = needs_runtime_link(config_.runtime_directory);
   SecureNonceSource nonce_source_;
   StateStorage storage_;
   HostSettings host_settings_;
-  /// The counter value at which `host_` got `host_settings_`.
-  CounterTicks settings_counter_ = 0;
   std::unique_ptr<Host> host_;
   NtsClientPool nts_clients_;
   ServerLinks links_;

@@ -31,6 +31,12 @@ void Daemon::start_save(ByteView encoded_calibration) {
   });
 }
 
+void Daemon::write_settings_record(ByteView record) {
+  // If the write fails, the previous record would vouch for a page with other settings.
+  page_settings_.remove_file();
+  page_settings_.set_record(record);
+}
+
 void Daemon::handle_exchange(const Exchange& exchange) {
   links_[exchange.server_index].record_exchange();
   path_monitor_.add_exchange(exchange);
@@ -40,7 +46,6 @@ void Daemon::handle_exchange(const Exchange& exchange) {
 }
 
 void Daemon::handle_publication(const Segment& segment) {
-  page_settings_.record_publication(settings_counter_);
   const bool is_answering = segment.span_ticks != 0;
   if (std::exchange(is_page_answering_, is_answering) != is_answering) {
     next_status_time_ = {};

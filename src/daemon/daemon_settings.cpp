@@ -1,35 +1,15 @@
 // The members of Daemon that apply the configuration, at the start and at each reload.
 
 #include "daemon/daemon.h"
+#include "daemon/settings_conversion.h"
 #include "host/counter_identification.h"
 
 namespace curlew {
 
 HostSettings Daemon::make_host_settings() const {
-  HostSettings settings{
-      .counter_identity = identify_counter(page_.description, context_.machine_id),
-      .envelope = config_.envelope,
-      .route_floors = config_.route_floors,
-      .is_relay = config_.is_relay,
-      .is_single_link = config_.nics.is_single_link,
-      .poll_interval = config_.poll_interval,
-      .min_poll_interval = config_.min_poll_interval,
-      .tolerated_liars = config_.tolerated_liars,
-      .seed = SecureNonceSource().generate_nonce(),
-      .guards = config_.guards.make_settings(page_.get_freeze_detection()),
-      .freeze_detection = page_.get_freeze_detection()};
-  for (const ServerConfig& server : config_.servers) {
-    settings.servers.push_back({.name = server.name,
-                                .association = server.association,
-                                .min_delays = server.min_delays,
-                                .max_error = server.max_error,
-                                .healthy_state = server.healthy_state.value_or(HealthyState{}),
-                                .group = server.group,
-                                .address = server.get_address_text(),
-                                .source_address = server.get_source_text(),
-                                .kind = server.kind,
-                                .ptp = server.ptp});
-  }
+  HostSettings settings = convert_to_host_settings(config_, page_.get_freeze_detection());
+  settings.counter_identity = identify_counter(page_.description, context_.machine_id);
+  settings.seed = SecureNonceSource().generate_nonce();
   return settings;
 }
 
@@ -76,8 +56,6 @@ void Daemon::finish_reload(const Result<DaemonConfig>& config) {
   }
   const CounterTicks now = read_event_counter();
   context_.config = *config;
-  page_settings_.apply_config(config_);
-  settings_counter_ = now;
   host_settings_ = make_host_settings();
   links_.assign_servers(config_);
   copy_lookups_to_settings();

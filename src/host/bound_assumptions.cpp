@@ -1,21 +1,38 @@
 #include "host/bound_assumptions.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
-#include <array>
-#include <optional>
-#include <utility>
+#include <iterator>
+
+#include "ntp/secret_digest.h"
 
 namespace curlew {
 namespace {
 
-/// Calibrations before version 6 have `max_error` without a healthy state.
-bool implies_declarations(const SavedServer& current, const SavedServer& previous) {
-  return get_used_delays(current).forward >= get_used_delays(previous).forward &&
-         get_used_delays(current).reverse >= get_used_delays(previous).reverse &&
-         current.max_error.value_or(Duration::max()) <=
-             previous.max_error.value_or(Duration::max()) &&
-         (!previous.max_error || previous.healthy_state == HealthyState{} ||
-          current.healthy_state == previous.healthy_state);
+/// Calibrations before version 6 have `max_error` without a healthy state, and those of releases
+/// before 0.7.0 have no terms.
+bool has_same_server_settings(const SavedServer& previous, const SavedServer& current) {
+  return previous.identity.vote_index == current.identity.vote_index &&
+         previous.identity.is_duplicate == current.identity.is_duplicate &&
+         get_used_delays(previous) == get_used_delays(current) &&
+         previous.max_error == current.max_error &&
+         (previous.healthy_state == HealthyState{} ||
+          previous.healthy_state == current.healthy_state) &&
+         (!previous.terms || previous.terms == current.terms);
+}
+
+bool is_same_machine(const SavedServer& previous, const SavedServer& current) {
+  const ServerIdentity& identity = previous.identity;
+  return identity.configured_address == current.identity.configured_address &&
+         identity.source_address == current.identity.source_address &&
+         (identity.address.empty() || current.identity.lookup.has_address(identity.address));
+}
+
+std::vector<std::size_t> find_saved_votes(const std::vector<SavedServer>& servers) {
+  std::vector<ServerIdentity> identities;
+  std::ranges::transform(servers, std::back_inserter(identities), &SavedServer::identity);
+  return find_configured_votes(identities);
 }
 
 }  // namespace
@@ -24,28 +41,70 @@ MinDelays get_used_delays(const SavedServer& server) {
   return server.declaration_state == DeclarationState::kTrusted ? server.min_delays : MinDelays{};
 }
 
-bool BoundAssumptions::is_implied_by(const BoundAssumptions& current,
-                                     const StateIndexes& state_indexes) const {
-  // By current vote index: the earlier vote that it continues.
-  std::array<std::optional<std::uint8_t>, kMaxServerCount> previous_votes;
+ExchangeTerms derive_exchange_terms(const HostSettings& settings, const ServerSettings& server) {
+  ExchangeTerms terms = server.terms;
+  if (settings.is_single_link) {
+    terms.assumptions.push_back({"single_link"});
+  }
+  if (server.kind == SourceKind::kNtp) {
+    if (const std::optional<SymmetricKey>& key = server.association.key) {
+      terms.checks.push_back({"key " + format_digest(view_as_text(key->secret))});
+    }
+    if (settings.is_relay) {
+      terms.checks.push_back({"relay"});
+    }
+    if (server.association.use_interleaved_mode) {
+      terms.assumptions.push_back({"interleaved"});
+    }
+    return terms;
+  }
+  // A new field of PtpSettings must be named here, and most need a check.
+  const auto& [domain, max_clock_class, log_sync_interval, uses_ptp4l, max_reference_age,
+               max_master_offset] = server.ptp;
+  terms.assumptions.push_back({std::string(get_name(server.kind))});
+  terms.checks.push_back({std::string(get_name(server.kind))});
+  if (uses_ptp4l) {
+    terms.checks.push_back({fmt::format("domain {}", domain)});
+    terms.checks.push_back({"max_clock_class", max_clock_class});
+    terms.checks.push_back({"max_reference_age", max_reference_age.count()});
+    terms.checks.push_back({"max_master_offset", max_master_offset.count()});
+  }
+  return terms;
+}
+
+std::optional<BoundAssumptions> BoundAssumptions::load_record(const Calibration& calibration) {
+  if (!calibration.envelope) {
+    return std::nullopt;
+  }
+  return BoundAssumptions{calibration.servers, calibration.tolerated_liar_count,
+                          *calibration.envelope, calibration.route_floors};
+}
+
+void BoundAssumptions::store_record(Calibration& calibration) const {
+  calibration.servers = servers;
+  calibration.tolerated_liar_count = static_cast<std::uint8_t>(tolerated_liar_count);
+  calibration.envelope = envelope;
+  calibration.route_floors = route_floors;
+}
+
+bool BoundAssumptions::has_same_settings(const BoundAssumptions& current) const {
+  return std::ranges::equal(servers, current.servers, has_same_server_settings) &&
+         tolerated_liar_count == current.tolerated_liar_count && envelope == current.envelope &&
+         (!route_floors || route_floors == current.route_floors);
+}
+
+bool BoundAssumptions::has_same_machines(const BoundAssumptions& current) const {
+  return std::ranges::equal(servers, current.servers, is_same_machine);
+}
+
+bool BoundAssumptions::keeps_all_exchanges(const StateIndexes& state_indexes) const {
   for (std::size_t index = 0; index < servers.size(); ++index) {
-    const ServerIdentity& previous = servers[index].identity;
-    if (previous.path_address.empty()) {
-      continue;
-    }
-    const auto match = std::ranges::find(state_indexes, index);
-    if (match == state_indexes.end()) {
-      return false;
-    }
-    const SavedServer& successor = current.servers[match - state_indexes.begin()];
-    if (!implies_declarations(successor, servers[index]) ||
-        std::exchange(previous_votes[successor.identity.vote_index], previous.vote_index)
-                .value_or(previous.vote_index) != previous.vote_index) {
+    if (!servers[index].identity.path_address.empty() &&
+        (index >= state_indexes.size() || state_indexes[index] != index)) {
       return false;
     }
   }
-  return current.tolerated_liar_count <= tolerated_liar_count &&
-         !current.envelope.exceeds(envelope);
+  return true;
 }
 
 bool BoundAssumptions::needs_reconfiguration(const ServerIdentities& identities,
@@ -63,6 +122,33 @@ bool BoundAssumptions::needs_reconfiguration(const ServerIdentities& identities,
     }
   }
   return false;
+}
+
+ServerMask find_invalidated_servers(const std::vector<SavedServer>& previous,
+                                    const std::vector<SavedServer>& current,
+                                    const StateIndexes& state_indexes) {
+  // Votes that only an overlap of addresses joined separate when its exchanges have expired.
+  const std::vector<std::size_t> previous_votes = find_saved_votes(previous);
+  ServerMask invalidated_servers;
+  for (std::size_t index = 0; index < current.size(); ++index) {
+    const std::optional<std::size_t> state_index = state_indexes[index];
+    if (!state_index) {
+      continue;
+    }
+    const SavedServer& source = previous[*state_index];
+    bool is_valid = current[index]
+                        .terms.value_or(ExchangeTerms{})
+                        .admits_exchanges_of(source.terms.value_or(ExchangeTerms{}));
+    for (std::size_t other = 0; is_valid && other < index; ++other) {
+      const std::optional<std::size_t> other_state = state_indexes[other];
+      is_valid = !other_state || invalidated_servers[other] ||
+                 previous_votes[*other_state] != previous_votes[*state_index] ||
+                 previous[*other_state].identity.vote_index != source.identity.vote_index ||
+                 current[other].identity.vote_index == current[index].identity.vote_index;
+    }
+    invalidated_servers[index] = !is_valid;
+  }
+  return invalidated_servers;
 }
 
 }  // namespace curlew

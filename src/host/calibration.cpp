@@ -18,6 +18,24 @@ void visit_tagged_fields(MaybeConst<Destination> auto& destination, auto&& visit
   visitor(4, destination.is_in_state);
 }
 
+void visit_tagged_fields(MaybeConst<ExchangeTerm> auto& term, auto&& visitor) {
+  visitor(1, term.name);
+  visitor(2, term.max_value);
+}
+
+void visit_tagged_fields(MaybeConst<ExchangeTerms> auto& terms, auto&& visitor) {
+  visitor(1, terms.checks);
+  visitor(2, terms.assumptions);
+}
+
+/// A later release's mode must not cost the ceiling, and equals no current one.
+constexpr bool is_defined(RouteFloorsMode /*mode*/) { return true; }
+
+void visit_tagged_fields(MaybeConst<RouteFloors> auto& route_floors, auto&& visitor) {
+  visitor(1, route_floors.mode);
+  visitor(2, route_floors.quiet_margin);
+}
+
 void visit_tagged_fields(MaybeConst<SavedServer> auto& server, auto&& visitor) {
   auto& identity = server.identity;
   visitor(1, identity.name);
@@ -39,6 +57,7 @@ void visit_tagged_fields(MaybeConst<SavedServer> auto& server, auto&& visitor) {
   visitor(17, server.healthy_state.stratum);
   visitor(18, server.healthy_state.max_reference_age);
   visitor(19, server.healthy_state.reference_id);
+  visitor(20, server.terms);
 }
 
 /// The fields that the header lacks.
@@ -49,6 +68,7 @@ void visit_tagged_fields(MaybeConst<Calibration> auto& calibration, auto&& visit
   visitor(4, calibration.tolerated_liar_count);
   visitor(5, calibration.envelope);
   visitor(6, calibration.disputed_jump);
+  visitor(7, calibration.route_floors);
 }
 
 namespace {

@@ -14,6 +14,7 @@
 #include "estimator/server_error.h"
 #include "host/counter_identity.h"
 #include "host/declaration_state.h"
+#include "host/exchange_terms.h"
 #include "host/identity/server_identity.h"
 
 namespace curlew {
@@ -62,6 +63,8 @@ struct SavedServer {
   DeclarationState declaration_state = DeclarationState::kTrusted;
   /// Of `max_error`. Versions before 6 lack it.
   HealthyState healthy_state;
+  /// Releases before 0.7.0 did not store them, which is evidence of no check.
+  std::optional<ExchangeTerms> terms;
 
   bool operator==(const SavedServer&) const = default;
 };
@@ -78,6 +81,8 @@ struct Calibration {
   std::uint8_t tolerated_liar_count = 0;
   /// Unset in version 1.
   std::optional<OscillatorEnvelope> envelope;
+  /// Unset before release 0.7.0.
+  std::optional<RouteFloors> route_floors;
   /// The local rate at the time of the save, for reports.
   std::optional<Rate> rate;
   /// The same rate, relative to the nominal frequency of `counter_identity`. A release that cannot

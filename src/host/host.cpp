@@ -18,6 +18,10 @@ Calibration read_distrust_record(const HostSettings& settings) {
   return decode_calibration(settings.distrust_record).value_or(Calibration{});
 }
 
+std::optional<BoundAssumptions> read_settings_record(ByteView bytes) {
+  return BoundAssumptions::load_record(decode_calibration(bytes).value_or(Calibration{}));
+}
+
 /// The record and the calibration may each be the newer one, so both apply.
 std::vector<SavedServer> get_known_servers(const HostSettings& settings, const ResumePlan& plan) {
   std::vector<SavedServer> servers = get_saved_servers(plan);
@@ -25,9 +29,18 @@ std::vector<SavedServer> get_known_servers(const HostSettings& settings, const R
   return servers;
 }
 
-ServerIdentities restore_identities(const ResumePlan& plan) {
+/// Without a calibration, the page's record has the addresses of names that have not resolved yet.
+std::vector<SavedServer> get_previous_servers(const HostSettings& settings,
+                                              const ResumePlan& plan) {
+  if (plan.calibration != nullptr || !settings.settings_record) {
+    return get_saved_servers(plan);
+  }
+  return read_settings_record(*settings.settings_record).value_or(BoundAssumptions{}).servers;
+}
+
+ServerIdentities restore_identities(const HostSettings& settings, const ResumePlan& plan) {
   std::vector<ServerIdentity> identities;
-  std::ranges::transform(get_saved_servers(plan), std::back_inserter(identities),
+  std::ranges::transform(get_previous_servers(settings, plan), std::back_inserter(identities),
                          &SavedServer::identity);
   if (!plan.is_same_counter_run) {
     for (ServerIdentity& identity : identities) {
@@ -59,8 +72,8 @@ Host::State::State(const HostSettings& host_settings, const ResumePlan& plan,
       actions(host_actions),
       nonce_source(host_nonce_source),
       servers(settings, get_known_servers(settings, plan)),
-      identities(restore_identities(plan)),
-      saved_state_indexes(assign_servers()),
+      identities(restore_identities(settings, plan)),
+      saved_state_indexes(assign_servers(get_previous_servers(settings, plan))),
       poll_scheduler(settings.servers.size(), settings.poll_interval, settings.seed,
                      CounterScale(plan.ticks_per_second).to_counter_time(now)),
       save_scheduler(settings.seed, CounterScale(plan.ticks_per_second).to_counter_time(now)),
@@ -71,7 +84,7 @@ Host::State::State(const HostSettings& host_settings, const ResumePlan& plan,
 
 Duration Host::State::get_timer_delay() const {
   return select_min(select_min(poll_scheduler.get_next_due(), save_scheduler.get_deadline()),
-                    timekeeper.get_next_timer()) -
+                    select_min(timekeeper.get_next_timer(), leap_poll_counter)) -
          timekeeper.get_counter_time();
 }
 
@@ -81,6 +94,7 @@ void Host::State::handle_counter_discontinuity(Duration suspended_duration, Coun
                                           std::max(idle_duration, get_timer_delay()));
   servers.handle_counter_discontinuity();
   next_review = {};
+  leap_poll_counter = CounterTime::max();
   poll_scheduler.start_burst(timekeeper.get_counter_time());
   save_scheduler.restart_interval(timekeeper.get_counter_time());
 }
@@ -91,6 +105,7 @@ void Host::State::review_sources(CounterTime now) {
   update_declaration_alarm();
   expire_destinations(now);
   update_duplicate_alarm();
+  schedule_leap_poll(now);
 }
 
 Host::Host(const HostSettings& settings, const LoadedCalibrations& calibrations,
@@ -117,29 +132,18 @@ Host::Host(const HostSettings& settings, const LoadedCalibrations& calibrations,
   }
   state_->pending_rejection_message = describe_rejected_state(calibrations, plan, is_restored);
   state_->is_load_pending = calibrations.is_pending;
-  if (plan.is_same_counter_run && plan.calibration->envelope) {
-    // Version 1 has no envelope, and no addresses to compare.
-    const Calibration& saved = *plan.calibration;
-    state_->check_assumptions({saved.servers, saved.tolerated_liar_count, *saved.envelope},
-                              state_->saved_state_indexes);
-  }
-  if (const std::optional<CounterTicks> counter = settings.page_settings_counter;
-      counter && !(plan.is_same_counter_run && *counter <= now &&
-                   plan.calibration->saved_counter >=
-                       state_->timekeeper.get_scale().to_counter_time(*counter))) {
-    // The calibration has the settings of its own bound, but not those of the page.
-    state_->timekeeper.start_withdrawal();
-    state_->has_outdated_ptp_exchanges = true;
-  }
-  if (!settings.route_floors.is_enabled()) {
-    state_->timekeeper.withdraw_carried_answers();
-  }
-  if (read_distrust_record(settings).is_contradicted ||
+  const std::optional<BoundAssumptions> saved =
+      plan.is_same_counter_run ? BoundAssumptions::load_record(*plan.calibration) : std::nullopt;
+  state_->check_assumptions(saved,
+                            settings.settings_record
+                                ? read_settings_record(*settings.settings_record)
+                                : saved.value_or(state_->get_assumptions()),
+                            state_->saved_state_indexes);
+  const Calibration distrust_record = read_distrust_record(settings);
+  state_->timekeeper.restore_leap_cancellation(distrust_record.leap_state);
+  if (distrust_record.is_contradicted ||
       (plan.calibration != nullptr && plan.calibration->is_contradicted)) {
     state_->timekeeper.restore_contradiction();
-  }
-  if (settings.page_settings_counter) {
-    state_->save_changed_settings();
   }
 }
 
@@ -162,16 +166,9 @@ void Host::handle_timer(CounterTicks now) {
     state.alarms.raise_alarm(AlarmKind::kCalibrationRejected,
                              std::exchange(state.pending_rejection_message, {}));
   }
-  if (std::exchange(state.has_outdated_ptp_exchanges, false)) [[unlikely]] {
-    for (std::size_t index = 0; index < state.servers.get_server_count(); ++index) {
-      if (state.servers.get_server(index).ptp_source) {
-        state.retract_exchanges(index, {});
-      }
-    }
-  }
   state.timekeeper.handle_timer();
   state.observe_timekeeper();
-  if (counter_time >= state.next_review) {
+  if (counter_time >= select_min(state.next_review, state.leap_poll_counter)) {
     state.review_sources(counter_time);
   }
   if (counter_time >= state.save_scheduler.get_deadline()) {

@@ -40,6 +40,10 @@ class HostActions : public HostObserver {
   /// false.
   virtual void write_distrust_record(ByteView /*record*/) {}
 
+  /// Replaces HostSettings::settings_record of the next process in this boot, as above. The page
+  /// rests on the settings of `record`, or ends its answers within 1.5 s.
+  virtual void write_settings_record(ByteView /*record*/) {}
+
   /// Whether anything can read a save that starts now. If not, start_save() gets no bytes. Only a
   /// simulation, which knows its next fault, can tell.
   [[nodiscard]] virtual bool needs_save_contents() const { return true; }
@@ -49,7 +53,7 @@ class HostActions : public HostObserver {
 /// `now` is always the counter's value at the time of the call.
 class Host {
  public:
-  /// The host keeps the non-const references. Calls no action before the first event.
+  /// The host keeps the non-const references. Sends and saves nothing before the first event.
   Host(const HostSettings& settings, const LoadedCalibrations& calibrations,
        PageWriter& page_writer, NonceSource& nonce_source, HostActions& actions, CounterTicks now);
   ~Host();

@@ -1,5 +1,7 @@
 // The members of Host that send requests and process replies.
 
+#include <random>
+
 #include "estimator/bound/fault_model.h"
 #include "host/advertised_error.h"
 #include "host/host_state.h"
@@ -135,13 +137,35 @@ Duration Host::State::get_poll_interval(std::size_t server_index) {
                   poll_scheduler.get_poll_interval(server_index));
 }
 
-void Host::State::add_leap_vote(std::size_t server_index, const ReplyLeapFlag& flag) {
+void Host::State::add_leap_vote(std::size_t server_index, const ReplyLeapFlag& flag,
+                                bool can_deny) {
   timekeeper.add_leap_vote(
       {.server_index = server_index,
        .counter_send = timekeeper.get_scale().to_counter_time(flag.counter_send),
        .server_receive = flag.server_receive,
        .direction = get_leap_direction(flag.leap),
-       .poll_interval = get_poll_interval(server_index)});
+       .poll_interval = get_poll_interval(server_index),
+       .can_deny = can_deny});
+}
+
+void Host::State::schedule_leap_poll(CounterTime now) {
+  // 2 to 4 s before midnight every denial is final, and the hosts of a fleet are spread out.
+  constexpr Duration kMinLead = std::chrono::seconds{1};
+  constexpr Duration kMaxJitter = std::chrono::seconds{2};
+  const bool is_due = now >= std::exchange(leap_poll_counter, CounterTime::max());
+  const std::optional<Duration> remaining_time = timekeeper.find_time_until_undecided_month_end();
+  if (!remaining_time || *remaining_time > std::chrono::minutes{1}) [[likely]] {
+    return;
+  }
+  std::mt19937_64 generator(settings.seed);
+  const Duration lead = kMinLead + Duration{generator() % kMaxJitter.count()};
+  if (is_due) {
+    for (std::size_t index = 0; index < servers.get_server_count(); ++index) {
+      send_request({index, RequestKind::kLeapVote, true}, timekeeper.get_counter_ticks(), now);
+    }
+  } else if (*remaining_time > lead) {
+    leap_poll_counter = now + *remaining_time - lead;
+  }
 }
 
 bool Host::State::add_measurement(std::size_t server_index, const Measurement& measurement,
@@ -267,7 +291,9 @@ void Host::handle_packet(std::size_t server_index, ByteView packet, CounterTicks
   state.servers.apply_max_error(server_index, reply);
   if (reply.status == ReplyStatus::kMeasured ||
       (reply.status == ReplyStatus::kDeferred && !reply.measurement.is_fed_by_curlew)) {
-    state.add_leap_vote(server_index, reply.measurement.reply_flag);
+    // A chrony feed has no flag for a host that does not know.
+    state.add_leap_vote(server_index, reply.measurement.reply_flag,
+                        !reply.measurement.is_fed_by_curlew);
   }
   state.record_reply(server_index, reply, reply.measurement.answered_request_index,
                      transmit_counter, receive_counter);

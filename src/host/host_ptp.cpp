@@ -92,16 +92,12 @@ void Host::State::handle_ptp_result(std::size_t server_index, const PtpActions& 
     retract_exchanges(server_index,
                       timekeeper.get_scale().to_counter_time(*result.suspect_counter));
   }
-  ServerState& server = servers.get_server(server_index);
   ReplyResult reply{result.status, result.measurement.value_or(Measurement{})};
   if (result.measurement && !check_time_scale(server_index, reply.measurement)) {
     reply.status = ReplyStatus::kInvalidTimestamp;
   } else if (result.measurement) {
     servers.apply_max_error(server_index, reply);
-    // A clock without ptp4l knows of no leap second, and so must not deny one.
-    if (server.settings.kind == SourceKind::kPtp || server.settings.ptp.uses_ptp4l) {
-      add_leap_vote(server_index, reply.measurement.reply_flag);
-    }
+    add_leap_vote(server_index, reply.measurement.reply_flag, result.can_deny_leap_second);
   }
   record_reply(server_index, reply, result.request_index, transmit_counter, receive_counter);
 }

@@ -14,31 +14,47 @@ HostSettings Host::State::complete_settings(HostSettings host_settings) {
     if (server.kind != SourceKind::kNtp) {
       server.healthy_state = make_ptp_healthy_state(server.kind, server.max_error);
     }
+    server.terms = derive_exchange_terms(host_settings, server);
   }
   return host_settings;
 }
 
-StateIndexes Host::State::assign_servers() {
+StateIndexes Host::State::assign_servers(const std::vector<SavedServer>& previous_servers) {
   std::vector<ServerIdentity> configured_servers;
   std::ranges::transform(settings.servers, std::back_inserter(configured_servers),
                          &ServerSettings::make_identity);
-  return identities.assign_servers(std::move(configured_servers), settings.tolerated_liars);
+  return remove_invalid_states(
+      previous_servers,
+      identities.assign_servers(std::move(configured_servers), settings.tolerated_liars));
+}
+
+StateIndexes Host::State::remove_invalid_states(const std::vector<SavedServer>& previous_servers,
+                                                StateIndexes state_indexes) {
+  const ServerMask invalidated_servers = find_invalidated_servers(
+      previous_servers, servers.save_servers(identities.get_servers()), state_indexes);
+  for (std::size_t index = 0; index < state_indexes.size(); ++index) {
+    if (invalidated_servers[index]) {
+      state_indexes[index].reset();
+      identities.discard_state(index);
+    }
+  }
+  return state_indexes;
 }
 
 BoundAssumptions Host::State::get_assumptions() const {
   return {servers.save_servers(identities.get_servers()), identities.get_votes().liar_count,
-          settings.envelope};
+          settings.envelope, settings.route_floors};
 }
 
 void Host::State::change_identity(const auto& change) {
   const BoundAssumptions previous = get_assumptions();
-  const StateIndexes state_indexes = change();
+  const StateIndexes state_indexes = remove_invalid_states(previous.servers, change());
   if (previous.needs_reconfiguration(identities, state_indexes)) {
     timekeeper.reconfigure(settings, identities.get_votes(), state_indexes);
   }
   apply_identities();
   update_duplicate_alarm();
-  if (check_assumptions(previous, state_indexes)) {
+  if (check_assumptions(previous, previous, state_indexes)) {
     poll_scheduler.start_burst(timekeeper.get_counter_time());
   }
 }
@@ -67,14 +83,29 @@ void Host::State::apply_identities() {
   restore_declarations();
 }
 
-bool Host::State::check_assumptions(const BoundAssumptions& previous,
+bool Host::State::check_assumptions(const std::optional<BoundAssumptions>& of_bound,
+                                    const std::optional<BoundAssumptions>& of_page,
                                     const StateIndexes& state_indexes) {
-  if (previous.is_implied_by(get_assumptions(), state_indexes)) {
-    return false;
+  const BoundAssumptions current = get_assumptions();
+  const bool has_other_settings = of_bound && !of_bound->has_same_settings(current);
+  const bool has_lost_exchanges =
+      of_bound && !has_other_settings && !of_bound->keeps_all_exchanges(state_indexes);
+  if (has_other_settings || has_lost_exchanges) {
+    save_scheduler.request_early_save();
+    timekeeper.apply_correction(settings, settings.envelope.exceeds(of_bound->envelope));
   }
-  save_scheduler.request_early_save();
-  timekeeper.apply_correction(settings, settings.envelope.exceeds(previous.envelope));
-  return true;
+  // An inherited segment may rest on a server from which this bound has no exchange.
+  const bool is_page_outdated =
+      has_lost_exchanges ||
+      (of_page ? !of_page->has_same_settings(current) ||
+                     (timekeeper.has_inherited_segment() && !of_page->has_same_machines(current))
+               : timekeeper.has_page_interval());
+  if (is_page_outdated) {
+    timekeeper.start_withdrawal();
+  }
+  // The page has its deadline now, so a kill can leave only a record that is too cautious.
+  record_settings();
+  return is_page_outdated;
 }
 
 void Host::set_server_lookup(std::size_t server_index, const LookupResult& lookup,
@@ -111,8 +142,8 @@ void Host::reconfigure(const HostSettings& settings, CounterTicks now) {
   const BoundAssumptions previous = state.get_assumptions();
   const HostSettings previous_settings =
       std::exchange(state.settings, State::complete_settings(settings));
-  const StateIndexes state_indexes = state.assign_servers();
   const bool has_new_server = state.servers.reconfigure(state.settings, previous.servers);
+  const StateIndexes state_indexes = state.assign_servers(previous.servers);
   const bool is_estimator_changed =
       previous.needs_reconfiguration(state.identities, state_indexes) ||
       settings.envelope != previous_settings.envelope ||
@@ -123,24 +154,13 @@ void Host::reconfigure(const HostSettings& settings, CounterTicks now) {
   }
   state.apply_identities();
   state.update_duplicate_alarm();
-  for (std::size_t index = 0; index < state_indexes.size(); ++index) {
-    // An exchange does not record the evidence of lock with which it was accepted.
-    if (const std::optional<std::size_t> old_index = state_indexes[index];
-        old_index && previous_settings.servers[*old_index].ptp != settings.servers[index].ptp) {
-      state.retract_exchanges(index, {});
-    }
-  }
+  state.check_assumptions(previous, previous, state_indexes);
   if (!is_estimator_changed && !has_new_server &&
       settings.poll_interval == previous_settings.poll_interval &&
       state.get_assumptions().servers == previous.servers) {
     return;
   }
   state.next_review = counter_time + State::kFirstReviewDelay;
-  state.check_assumptions(previous, state_indexes);
-  if (!settings.route_floors.is_enabled() ||
-      settings.route_floors != previous_settings.route_floors) {
-    state.timekeeper.withdraw_carried_answers();
-  }
   state.poll_scheduler = {settings.servers.size(), settings.poll_interval, settings.seed,
                           counter_time};
   state.record_distrust();

@@ -11,10 +11,27 @@ void Host::State::record_distrust() {
   is_contradiction_recorded = timekeeper.is_contradicted();
   Calibration record;
   record.servers = servers.save_servers(identities.get_servers());
+  record.leap_state = timekeeper.get_leap_state();
   record.is_contradicted = timekeeper.is_contradicted();
   Bytes bytes;
   encode_calibration(record, bytes);
   actions.write_distrust_record(bytes);
+  record_settings();
+}
+
+void Host::State::record_settings() {
+  Calibration record;
+  get_assumptions().store_record(record);
+  for (SavedServer& server : record.servers) {
+    server.identity.path_address.clear();
+    server.identity.destinations.clear();
+  }
+  Bytes bytes;
+  encode_calibration(record, bytes);
+  if (bytes != settings_record) {
+    settings_record = std::move(bytes);
+    actions.write_settings_record(settings_record);
+  }
 }
 
 bool Host::State::has_state_to_save() const {
@@ -36,9 +53,7 @@ bool Host::State::start_save() {
   ++calibration.sequence;
   const UnixTime previous_ceiling = calibration.ceiling;
   if (actions.needs_save_contents()) {
-    calibration.servers = servers.save_servers(identities.get_servers());
-    calibration.tolerated_liar_count = static_cast<std::uint8_t>(identities.get_votes().liar_count);
-    calibration.envelope = settings.envelope;
+    get_assumptions().store_record(calibration);
     timekeeper.save_state(calibration, encoded_calibration);
   } else {
     timekeeper.update_calibration(calibration);

@@ -12,6 +12,7 @@
 #include "estimator/route_floors.h"
 #include "estimator/server_error.h"
 #include "host/counter_identity.h"
+#include "host/exchange_terms.h"
 #include "host/freeze_detection.h"
 #include "host/guard_settings.h"
 #include "host/identity/server_identity.h"
@@ -41,6 +42,8 @@ struct ServerSettings {
   /// device of a hardware clock reports an error bound.
   SourceKind kind = SourceKind::kNtp;
   PtpSettings ptp;
+  /// Those that only the driver's I/O applies, such as NTS. The host adds its own.
+  ExchangeTerms terms;
 
   [[nodiscard]] ServerIdentity make_identity() const {
     return {.name = name,
@@ -93,9 +96,9 @@ struct HostSettings {
   std::optional<UnixTime> system_time;
   /// If set, shows a later correction of `system_time`.
   std::function<UnixTime()> read_system_time;
-  /// Set if the inherited page rests on other settings. Only a calibration that was saved at or
-  /// after this counter value describes them.
-  std::optional<CounterTicks> page_settings_counter;
+  /// The last argument of HostActions::write_settings_record(); any other bytes end the inherited
+  /// page's answers. If the driver keeps no record, it is unset and the calibration's applies.
+  std::optional<Bytes> settings_record;
   /// The last argument of HostActions::write_distrust_record(). Other bytes are ignored.
   Bytes distrust_record;
   EstimatorFactory estimator_factory = make_feed_forward_estimator;

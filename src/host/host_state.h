@@ -37,6 +37,7 @@ struct Host::State {
     progress.first_published_rate = timekeeper.get_first_published_rate();
     if (timekeeper.take_save_request()) [[unlikely]] {
       save_scheduler.request_immediate_save(timekeeper.get_counter_time());
+      record_distrust();
     }
     if (timekeeper.get_declaration_monitor().take_state_change()) [[unlikely]] {
       record_declarations();
@@ -59,7 +60,9 @@ struct Host::State {
   // Defined in host_polling.cpp.
   void send_request(const DuePoll& poll, CounterTicks now, CounterTime counter_time);
   [[nodiscard]] Duration get_poll_interval(std::size_t server_index);
-  void add_leap_vote(std::size_t server_index, const ReplyLeapFlag& flag);
+  void add_leap_vote(std::size_t server_index, const ReplyLeapFlag& flag, bool can_deny);
+  /// If the month's end is still undecided shortly before it, polls every server once.
+  void schedule_leap_poll(CounterTime now);
   /// Returns false if the timekeeper drops the measurement.
   bool add_measurement(std::size_t server_index, const Measurement& measurement, CounterTime now);
   void retract_exchanges(std::size_t server_index, CounterTime counter);
@@ -79,17 +82,24 @@ struct Host::State {
 
   // Defined in host_reconfiguration.cpp.
   [[nodiscard]] static HostSettings complete_settings(HostSettings host_settings);
-  /// Gives `identities` the servers of `settings`.
-  StateIndexes assign_servers();
+  /// Gives `identities` the servers of `settings`, and calls remove_invalid_states().
+  StateIndexes assign_servers(const std::vector<SavedServer>& previous_servers);
+  /// Returns `state_indexes` without the results of find_invalidated_servers().
+  StateIndexes remove_invalid_states(const std::vector<SavedServer>& previous_servers,
+                                     StateIndexes state_indexes);
   [[nodiscard]] BoundAssumptions get_assumptions() const;
   /// Calls `change`, which changes `identities` and returns StateIndexes.
   void change_identity(const auto& change);
   void expire_destinations(CounterTime now);
   void update_duplicate_alarm();
   void apply_identities();
-  /// Corrects the bound and replaces the page's answers, unless `previous` still holds. Returns
-  /// whether it did. `state_indexes` refer to `previous`.
-  bool check_assumptions(const BoundAssumptions& previous, const StateIndexes& state_indexes);
+  /// Follows each start, reload and change of an address. Corrects the bound if it rests on other
+  /// settings than the current ones. If the page does, ends its answers and returns true.
+  /// `state_indexes` refer to `of_bound`. An unset record means that there is no bound, or that
+  /// nothing is known about the page.
+  bool check_assumptions(const std::optional<BoundAssumptions>& of_bound,
+                         const std::optional<BoundAssumptions>& of_page,
+                         const StateIndexes& state_indexes);
 
   // Defined in host_declarations.cpp.
   /// Call after the timekeeper is created or reconfigured, and after a change of address.
@@ -100,6 +110,8 @@ struct Host::State {
   // Defined in host_saving.cpp.
   /// Calls HostActions::write_distrust_record().
   void record_distrust();
+  /// Calls HostActions::write_settings_record() if the record has changed.
+  void record_settings();
   [[nodiscard]] bool has_state_to_save() const;
   /// A start with other settings keeps the bound only if a calibration has the current ones.
   void save_changed_settings();
@@ -117,18 +129,18 @@ struct Host::State {
   AcquisitionPolicy acquisition_policy;
   SaveScheduler save_scheduler;
   CounterTime next_review;
+  CounterTime leap_poll_counter = CounterTime::max();
   /// Raised by the first timer, because the constructor calls no action.
   std::string pending_rejection_message;
   bool is_load_pending = false;
-  /// Whether the restored exchanges of PTP sources may have been accepted on weaker evidence of
-  /// lock.
-  bool has_outdated_ptp_exchanges = false;
   HostProgress progress;
   AlarmSet alarms;
   Timekeeper timekeeper;
   std::optional<CounterTime> last_save_end;
   /// Unset until the first distrust record is written.
   std::optional<bool> is_contradiction_recorded;
+  /// The last argument of HostActions::write_settings_record().
+  Bytes settings_record;
   /// Whether the latest save moved the ceiling too far for the previous generation to replace it.
   bool needs_second_save = false;
   /// The latest save. Its buffers are reused.

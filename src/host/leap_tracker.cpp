@@ -9,12 +9,12 @@ namespace {
 constexpr Duration kSecond = std::chrono::seconds{1};
 /// An earlier flag is ignored: servers that clear it late would announce the next month's end.
 constexpr Duration kAnnouncementPeriod = std::chrono::days{1};
-/// An earlier denial decides nothing: a server with an IRIG-B reference learns of a leap second 59
-/// s before it, and an outage may hide that announcement.
-constexpr Duration kDenialPeriod = std::chrono::seconds{40};
-/// Against an announcement, only *final* denials count: those from this period, or from a slowly
-/// polled server's last poll. A server that fell silent earlier may have learned of the leap since.
+/// Only *final* denials count: those from this period, or from a slowly polled server's last poll.
+/// A server that fell silent earlier may have learned of the leap second since.
 constexpr Duration kFinalDenialPeriod = std::chrono::seconds{5};
+/// Even a last poll is not final if it is earlier: a server with an IRIG-B reference learns of a
+/// leap second 59 s before it.
+constexpr Duration kMaxDenialPeriod = std::chrono::seconds{40};
 /// Answers end 1 s before midnight, and the page must be updated before that.
 constexpr Duration kDecisionLead = std::chrono::seconds{3};
 /// Longer than the age of any exchange that can still arrive from before the leap second.
@@ -43,6 +43,10 @@ std::optional<UnixTime> find_announced_time(UnixTime server_time, int direction)
   return month_end - server_time <= kAnnouncementPeriod ? std::optional{month_end} : std::nullopt;
 }
 
+Duration get_final_denial_period(Duration poll_interval) {
+  return std::clamp(kDecisionLead + poll_interval * 3 / 2, kFinalDenialPeriod, kMaxDenialPeriod);
+}
+
 /// Liars can put the estimate of a wide bound in any month.
 bool has_known_date(const Estimate& estimate) {
   return estimate.bound.latest - estimate.bound.earliest <= kSecond;
@@ -65,15 +69,18 @@ std::optional<UnixTime> find_recent_month_start(UnixTime time) {
 
 }  // namespace
 
-void LeapTracker::reset_votes(const VoteTable& vote_table) {
+bool LeapTracker::has_denying_quorum(CounterTime counter, const auto& get_max_age) const {
+  ServerMask deniers = voting_servers_ & ~announcing_servers_;
   for (std::size_t index = 0; index < votes_.size(); ++index) {
-    if (announcing_servers_[index]) {
-      std::erase_if(discarded_announcements_, [&](const Vote& announcement) {
-        return votes_[index].counter - announcement.counter > kLiarWindow;
-      });
-      discarded_announcements_.push_back(votes_[index]);
+    if (std::chrono::abs(counter - votes_[index].counter) >
+        get_max_age(votes_[index].poll_interval)) {
+      deniers.reset(index);
     }
   }
+  return vote_table_.count_votes(deniers) > vote_table_.liar_count;
+}
+
+void LeapTracker::reset_votes(const VoteTable& vote_table) {
   vote_table_ = vote_table;
   voting_servers_.reset();
   announcing_servers_.reset();
@@ -83,7 +90,7 @@ void LeapTracker::add_vote(const LeapReport& report) {
   const std::optional<UnixTime> leap_time =
       find_announced_time(report.server_receive, report.direction);
   announcing_servers_[report.server_index] = leap_time.has_value();
-  voting_servers_[report.server_index] = true;
+  voting_servers_[report.server_index] = leap_time || report.can_deny;
   votes_[report.server_index] = {.counter = report.counter_send,
                                  .leap_time = leap_time.value_or(UnixTime{}),
                                  .direction = leap_time ? report.direction : 0,
@@ -133,11 +140,6 @@ bool LeapTracker::update_state(const Estimate& estimate, CounterTime now) {
   return false;
 }
 
-bool LeapTracker::has_final_denial() const {
-  return state_.direction == 0 && finally_denied_month_end_ != UnixTime{} &&
-         state_.leap_time == find_month_end(finally_denied_month_end_);
-}
-
 void LeapTracker::restore_decision(UnixTime saved_time, Interval<UnixTime> page_period,
                                    bool is_final_denial) {
   if (state_.leap_time == UnixTime{}) {
@@ -148,21 +150,18 @@ void LeapTracker::restore_decision(UnixTime saved_time, Interval<UnixTime> page_
       is_denial ? find_previous_month_end(state_.leap_time) : state_.leap_time;
   const UnixTime midnight = month_end + state_.offset;
   // Only a denial lets a segment cross midnight.
-  const bool is_unconfirmed =
-      is_denial ? saved_time < midnight + kDriftMargin && page_period.high <= midnight
-                : page_period.low < midnight && midnight < page_period.high;
+  const bool is_unconfirmed = is_denial ? saved_time < midnight + kDriftMargin &&
+                                              (!is_final_denial || page_period.high <= midnight)
+                                        : page_period.low < midnight && midnight < page_period.high;
   if (is_unconfirmed) {
     state_ = {.offset = state_.offset, .leap_time = month_end};
-  } else if (is_final_denial) {
-    finally_denied_month_end_ = month_end;
   }
 }
 
-void LeapTracker::restore_dispute(Interval<UnixTime> page_period, CounterTime now) {
-  const UnixTime month_end = find_month_end(page_period.low - state_.offset);
-  const UnixTime midnight = month_end + state_.offset;
-  if (page_period.low >= midnight - kDenialPeriod && page_period.high <= midnight) {
-    discarded_announcements_.push_back({.counter = now, .leap_time = month_end});
+void LeapTracker::restore_cancellation(const LeapState& later_state) {
+  if (later_state.direction == 0 && later_state.offset == state_.offset &&
+      later_state.leap_time >= state_.leap_time) {
+    state_.direction = 0;
   }
 }
 
@@ -170,7 +169,6 @@ void LeapTracker::forget_month_end() {
   if (state_.direction == 0) {
     state_.leap_time = {};
   }
-  finally_denied_month_end_ = {};
 }
 
 void LeapTracker::handle_counter_discontinuity() {
@@ -203,43 +201,23 @@ void LeapTracker::apply_votes(const Estimate& estimate, CounterTime now) {
     return;
   }
   const UnixTime month_end = find_month_end(utc_before_leap);
-  const Duration denial_age = kDenialPeriod - (month_end - utc_before_leap);
-  const bool is_denial_period = denial_age >= Duration::zero();
-  if (is_denial_period && count_votes({}, now, denial_age) >= quorum) {
-    state_ = {.offset = state_.offset, .leap_time = find_month_end(month_end)};
-  } else if (state_.direction != 0 && count_votes({}, now) >= quorum) {
-    state_ = {.offset = state_.offset, .leap_time = month_end};
-  } else if (state_.direction == 0 && (state_.leap_time == UnixTime{} || !is_denial_period)) {
+  const Duration remaining_time = month_end - utc_before_leap;
+  const bool is_denial_period = remaining_time <= kMaxDenialPeriod;
+  if (is_denial_period && has_denying_quorum(now + remaining_time, get_final_denial_period)) {
+    const LeapState denial{.offset = state_.offset, .leap_time = find_month_end(month_end)};
+    needs_save_ = std::exchange(state_, denial) != denial || needs_save_;
+  } else if (state_.direction != 0 ? count_votes({}, now) >= quorum
+                                   : state_.leap_time == UnixTime{} || !is_denial_period) {
     // A denial stands through a restart or a reload, which lose the votes.
-    state_.leap_time = month_end;
-  }
-  if (state_.direction == 0 && state_.leap_time > month_end) {
-    const CounterTime month_end_counter = now + (month_end - utc_before_leap);
-    if (count_final_denials(month_end_counter) >= quorum) {
-      needs_save_ = needs_save_ || finally_denied_month_end_ != month_end;
-      finally_denied_month_end_ = month_end;
-    } else if (find_disputed_time(estimate.time, now)) {
-      state_.leap_time = month_end;
-    }
+    state_ = {.offset = state_.offset, .leap_time = month_end};
   }
 }
 
-std::optional<UnixTime> LeapTracker::find_disputed_time(UnixTime time, CounterTime now) const {
-  if (state_.direction != 0 || (announcing_servers_.none() && discarded_announcements_.empty())) {
-    return std::nullopt;
-  }
-  const UnixTime month_end = find_month_end(time - state_.offset);
-  const auto is_announced = [&](int direction) {
-    return count_votes({.leap_time = month_end, .direction = direction}, now) > 0;
-  };
-  const bool was_announced = std::ranges::any_of(discarded_announcements_, [&](const Vote& vote) {
-    return vote.leap_time == month_end && std::chrono::abs(now - vote.counter) <= kLiarWindow;
-  });
-  if (month_end == finally_denied_month_end_ ||
-      !(was_announced || is_announced(1) || is_announced(-1))) {
-    return std::nullopt;
-  }
-  return LeapState{.offset = state_.offset, .leap_time = month_end}.get_expiry_time();
+bool LeapTracker::has_provisional_denial(UnixTime time, CounterTime now) const {
+  static constexpr int kFreshPollCount = 4;
+  const std::optional<UnixTime> expiry_time = state_.get_expiry_time();
+  return expiry_time && *expiry_time - time < std::chrono::minutes{1} &&
+         has_denying_quorum(now, [](Duration interval) { return kFreshPollCount * interval; });
 }
 
 UnixTime LeapTracker::to_utc(UnixTime time) const {
@@ -255,28 +233,15 @@ std::optional<UnixTime> LeapTracker::get_leap_start() const {
   return state_.leap_time + state_.offset - (state_.direction < 0 ? kSecond : Duration::zero());
 }
 
-std::size_t LeapTracker::count_votes(const Vote& candidate, CounterTime now,
-                                     Duration max_age) const {
+std::size_t LeapTracker::count_votes(const Vote& candidate, CounterTime now) const {
   ServerMask supporters;
   for (std::size_t index = 0; index < votes_.size(); ++index) {
     const Vote& vote = votes_[index];
-    supporters[index] = voting_servers_[index] && std::chrono::abs(now - vote.counter) <= max_age &&
-                        vote.leap_time == candidate.leap_time &&
-                        vote.direction == candidate.direction;
+    supporters[index] =
+        voting_servers_[index] && std::chrono::abs(now - vote.counter) <= kLiarWindow &&
+        vote.leap_time == candidate.leap_time && vote.direction == candidate.direction;
   }
   return vote_table_.count_votes(supporters);
-}
-
-std::size_t LeapTracker::count_final_denials(CounterTime month_end_counter) const {
-  ServerMask deniers = voting_servers_ & ~announcing_servers_;
-  for (std::size_t index = 0; index < votes_.size(); ++index) {
-    const Vote& vote = votes_[index];
-    if (month_end_counter - vote.counter >
-        std::clamp(kDecisionLead + vote.poll_interval * 3 / 2, kFinalDenialPeriod, kDenialPeriod)) {
-      deniers.reset(index);
-    }
-  }
-  return vote_table_.count_votes(deniers);
 }
 
 const LeapTracker::Vote* LeapTracker::find_announcement(std::size_t min_vote_count,

@@ -4,7 +4,6 @@
 #include <cstddef>
 #include <optional>
 #include <utility>
-#include <vector>
 
 #include "estimator/bound/fault_model.h"
 #include "estimator/bound/interval.h"
@@ -22,15 +21,20 @@ struct LeapReport {
   UnixTime server_receive;
   int direction = 0;
   Duration poll_interval{};
+  /// Whether the source could have announced one. If not, a `direction` of 0 means "unknown".
+  bool can_deny = true;
 };
 
 /// Votes on leap second announcements, and converts between UTC and the continuous time scale.
+///
+/// Invariant: time crosses a month end only after a quorum has announced a leap second, or has
+/// denied one in its last polls. See journal/leap-vote.md.
 class LeapTracker {
  public:
   LeapTracker(VoteTable vote_table, const LeapState& state)
       : vote_table_(std::move(vote_table)), state_(state) {}
 
-  /// Discards the votes, because the server indexes have changed. A dispute remains.
+  /// Discards the votes, because the server indexes have changed.
   void reset_votes(const VoteTable& vote_table);
 
   /// Replaces the vote of the report's server.
@@ -46,13 +50,16 @@ class LeapTracker {
   [[nodiscard]] bool update_state(const Estimate& estimate, CounterTime now);
 
   /// Whether the month end before `get_state().leap_time` has a quorum of final denials.
-  [[nodiscard]] bool has_final_denial() const;
+  [[nodiscard]] bool has_final_denial() const {
+    return state_.direction == 0 && state_.leap_time != UnixTime{};
+  }
   /// Call with a restored bound. Votes after `saved_time` may have reversed the saved decision, so
   /// its month end becomes undecided unless `page_period`, the continuous times of the page's
-  /// newest segment, agrees with it. `is_final_denial` is the saved has_final_denial().
+  /// newest segment, agrees with it. `is_final_denial` is the saved has_final_denial(), which
+  /// releases before 0.7.0 did not require.
   void restore_decision(UnixTime saved_time, Interval<UnixTime> page_period, bool is_final_denial);
-  /// Assumes an announcement if `page_period` starts while denials count, and ends in that month.
-  void restore_dispute(Interval<UnixTime> page_period, CounterTime now);
+  /// Makes a restored leap second undecided if `later_state` has cancelled it.
+  void restore_cancellation(const LeapState& later_state);
   /// Returns whether a denial has become final, or the direction has changed, since the last call.
   [[nodiscard]] bool take_save_request() { return std::exchange(needs_save_, false); }
 
@@ -66,9 +73,9 @@ class LeapTracker {
   /// Returns the continuous time at which the pending leap second starts.
   [[nodiscard]] std::optional<UnixTime> get_leap_start() const;
 
-  /// Returns the continuous time from which UTC is unknown, if a server announces a leap second for
-  /// the month of `time` that is neither adopted nor finally denied.
-  [[nodiscard]] std::optional<UnixTime> find_disputed_time(UnixTime time, CounterTime now) const;
+  /// Whether the month ends within a minute of `time` and is undecided, and a quorum's fresh
+  /// replies deny a leap second. A relay passes that on, as each of those servers would.
+  [[nodiscard]] bool has_provisional_denial(UnixTime time, CounterTime now) const;
 
   [[nodiscard]] bool has_announcement(std::size_t server_index) const {
     return announcing_servers_[server_index];
@@ -88,10 +95,9 @@ class LeapTracker {
   void apply_votes(const Estimate& estimate, CounterTime now);
   [[nodiscard]] bool has_expired(const Bound& bound) const;
   /// Returns the number of recent votes that agree with `candidate`.
-  [[nodiscard]] std::size_t count_votes(const Vote& candidate, CounterTime now,
-                                        Duration max_age = kLiarWindow) const;
-  /// Counts the denials that are from their servers' last polls before `month_end_counter`.
-  [[nodiscard]] std::size_t count_final_denials(CounterTime month_end_counter) const;
+  [[nodiscard]] std::size_t count_votes(const Vote& candidate, CounterTime now) const;
+  /// Whether a quorum has denials that are at most `get_max_age(poll_interval)` old at `counter`.
+  [[nodiscard]] bool has_denying_quorum(CounterTime counter, const auto& get_max_age) const;
   /// Returns a recent announcement that has at least `min_vote_count` votes, or nullptr.
   [[nodiscard]] const Vote* find_announcement(std::size_t min_vote_count, CounterTime now) const;
 
@@ -101,12 +107,8 @@ class LeapTracker {
   CounterTime min_counter_send_;
   /// Of the first exchange that was accepted since `state_.leap_time` became zero.
   std::optional<CounterTime> first_undated_counter_;
-  /// No announcement without a quorum overrides the denial of this month end.
-  UnixTime finally_denied_month_end_;
-  /// Announcements from before a restart or reset_votes(). They dispute, but join no quorum.
-  std::vector<Vote> discarded_announcements_;
   bool needs_save_ = false;
-  /// The servers that have replied, and those whose latest reply announces a leap second.
+  /// The servers whose latest reply denies or announces a leap second, and those that announce.
   ServerMask voting_servers_;
   ServerMask announcing_servers_;
   std::array<Vote, kMaxServerCount> votes_{};

@@ -130,7 +130,7 @@ bool ServerSet::reconfigure(const HostSettings& settings, std::vector<SavedServe
     }
     server = std::move(*old_server);
     old_servers.erase(old_server);
-    if (has_changed) {
+    if (has_changed || !server_settings.terms.admits_exchanges_of(server.settings.terms)) {
       server.discard_requests();
     }
     if (settings.poll_interval != poll_interval_) {
@@ -265,7 +265,8 @@ std::vector<SavedServer> ServerSet::save_servers(std::span<const ServerIdentity>
                              .min_delays = server.settings.min_delays,
                              .max_error = server.settings.max_error,
                              .declaration_state = server.declaration_state,
-                             .healthy_state = server.settings.healthy_state});
+                             .healthy_state = server.settings.healthy_state,
+                             .terms = server.settings.terms});
   }
   return saved_servers;
 }

@@ -109,9 +109,9 @@ class ServerSet {
   /// Returns whether a request may be sent at `now`, and if so counts it as sent.
   [[nodiscard]] bool admit_request(std::size_t server_index, RequestKind kind, CounterTime now) {
     ServerState& server = servers_[server_index];
-    if (kind == RequestKind::kConfirmation) {
+    if (kind == RequestKind::kConfirmation || kind == RequestKind::kLeapVote) {
       return !server.is_duplicate && server.backoff.get_min_interval() == Duration::zero() &&
-             !server.poller.is_reply_outstanding();
+             (kind == RequestKind::kLeapVote || !server.poller.is_reply_outstanding());
     }
     if (kind != RequestKind::kRegular) {
       return server.get_poll_plan() != PollPlan{} && !server.poller.is_reply_outstanding();

@@ -67,7 +67,6 @@ Timekeeper::Timekeeper(const HostSettings& settings, const ResumePlan& plan, Vot
   }
   const Interval<UnixTime> page_period =
       get_served_period(publisher_.get_segment(), leap_tracker_.get_state().offset);
-  leap_tracker_.restore_dispute(page_period, now_);
   if (!has_restored_estimator_ || !plan.is_same_counter_run) {
     leap_tracker_.forget_month_end();
   } else if (is_saved_bound_superseded(plan.calibration->saved_counter)) {

@@ -40,6 +40,14 @@ class Timekeeper {
   /// Call for each valid reply, before add_exchange() for the exchange that it completes.
   void add_leap_vote(const LeapReport& report);
 
+  [[nodiscard]] const LeapState& get_leap_state() const { return leap_tracker_.get_state(); }
+  /// As LeapTracker::restore_cancellation().
+  void restore_leap_cancellation(const LeapState& later_state) {
+    leap_tracker_.restore_cancellation(later_state);
+  }
+  /// Returns the time until the answers end for lack of a decision on a leap second.
+  [[nodiscard]] std::optional<Duration> find_time_until_undecided_month_end() const;
+
   /// `exchange` has UTC server times and the declared minimum delays, and `leap_direction` is as in
   /// LeapState. Returns the exchange as the estimator got it, or std::nullopt if it is dropped
   /// because a value is out of range or ambiguous.
@@ -60,16 +68,15 @@ class Timekeeper {
   void reconfigure(const HostSettings& settings, const VoteTable& votes,
                    const StateIndexes& state_indexes);
 
-  /// The page's answers end at the next estimate, or after the update timeout.
+  /// The page's answers end at the next estimate, or after the update timeout. The page itself has
+  /// that deadline, so it also holds if the process dies.
   void start_withdrawal();
   /// Undoes the effect of the server's exchanges from `counter` on, or else ends the answers that
   /// may rest on them. The page changes at once.
   void retract_exchanges(std::size_t server_index, CounterTime counter);
-  /// Replays the bound under the declarations of `settings`. The page's answers end as in
-  /// start_withdrawal(). Call it after the states of the declarations are restored.
+  /// Replays the bound under the declarations of `settings`. Call it after the states of the
+  /// declarations are restored, and before start_withdrawal().
   void apply_correction(const HostSettings& settings, bool is_envelope_wider);
-  /// Ends the page's answers as start_withdrawal() does, if they are route_compensated.
-  void withdraw_carried_answers();
 
   /// Whether there has been no bound since a contradiction, of this process or an earlier one.
   [[nodiscard]] bool is_contradicted() const { return is_contradicted_; }
@@ -112,6 +119,11 @@ class Timekeeper {
   /// Also encodes `calibration` with the estimator's state into `output`.
   void save_state(Calibration& calibration, Bytes& output);
 
+  /// Whether the page's newest segment has answers or a wide interval.
+  [[nodiscard]] bool has_page_interval() const {
+    return publisher_.get_segment().span_ticks != 0 || has_wide_interval(publisher_.get_segment());
+  }
+  [[nodiscard]] bool has_inherited_segment() const { return has_inherited_segment_; }
   /// Whether the page answers from an earlier process's segment that is not being withdrawn.
   [[nodiscard]] bool is_serving_inherited_segment() const {
     return has_inherited_segment_ && !withdrawal_deadline_ &&

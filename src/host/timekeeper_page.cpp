@@ -78,10 +78,6 @@ void Timekeeper::handle_missing_estimate() {
              has_inherited_segment_ && now_ < deadline) {
     withholding_limit_ = ServiceLimit::kNoQuorum;
     timer_deadline_ = deadline;
-    if (const std::optional<UnixTime> disputed_time =
-            leap_tracker_.find_disputed_time(get_start_time(publisher_.get_segment()), now_)) {
-      end_inherited_segment_before(*disputed_time);
-    }
   } else {
     if (published_estimate_) {
       alarms_.raise_alarm(AlarmKind::kQuorumLost, get_description(ServiceLimit::kNoQuorum));
@@ -126,8 +122,9 @@ void Timekeeper::publish_estimate(const Estimate& estimate) {
   }
   // Without answers, a narrower interval can wait for the next regular update.
   const bool is_redundant =
-      now_ >= acquisition_end_ && !has_inherited_segment_ && !can_answer_after(estimate, {}) &&
-      published_estimate_ && !can_answer_after(*published_estimate_, {}) && !has_answer() &&
+      now_ >= acquisition_end_ && !has_inherited_segment_ && !withdrawal_deadline_ &&
+      !can_answer_after(estimate, {}) && published_estimate_ &&
+      !can_answer_after(*published_estimate_, {}) && !has_answer() &&
       now_ < scale_.to_counter_time(publisher_.get_segment().start_counter) + kUpdateInterval &&
       includes_limits(publisher_.predict_wide_time(now_ticks_),
                       leap_tracker_.to_utc(estimate.proved_bound.earliest),
@@ -195,11 +192,21 @@ std::optional<RelayState> Timekeeper::find_relay_state(const Estimate& estimate)
   }
   const Bound& proved = estimate.proved_bound;
   const std::optional<Bound> undeclared = estimator_->find_undeclared_bound();
-  return RelayState{.leap_seconds = leap_tracker_.get_state().direction,
-                    .rests_on_declaration = !undeclared || undeclared->earliest < proved.earliest ||
-                                            undeclared->latest > proved.latest ||
-                                            undeclared->min_rate < proved.min_rate ||
-                                            undeclared->max_rate > proved.max_rate};
+  return RelayState{
+      .leap_seconds = leap_tracker_.get_state().direction,
+      .rests_on_declaration = !undeclared || undeclared->earliest < proved.earliest ||
+                              undeclared->latest > proved.latest ||
+                              undeclared->min_rate < proved.min_rate ||
+                              undeclared->max_rate > proved.max_rate,
+      .has_provisional_denial = leap_tracker_.has_provisional_denial(estimate.time, now_)};
+}
+
+std::optional<Duration> Timekeeper::find_time_until_undecided_month_end() const {
+  const std::optional<UnixTime> expiry_time = leap_tracker_.get_state().get_expiry_time();
+  if (!expiry_time || !published_estimate_) {
+    return std::nullopt;
+  }
+  return *expiry_time - published_estimate_->time - get_elapsed_time(now_);
 }
 
 void Timekeeper::withhold_time(ServiceLimit limit) {
@@ -235,9 +242,7 @@ void Timekeeper::schedule_update_before_expiry(Duration max_interval) {
 /// Returns whether `segment` runs through a leap second that was announced after it.
 bool Timekeeper::ignores_leap_second(const Segment& segment) const {
   const UnixTime start_time = get_start_time(segment);
-  const std::optional<UnixTime> disputed_time = leap_tracker_.find_disputed_time(start_time, now_);
-  const std::optional<UnixTime> leap_start =
-      disputed_time ? disputed_time : leap_tracker_.get_leap_start();
+  const std::optional<UnixTime> leap_start = leap_tracker_.get_leap_start();
   const SegmentStart end =
       find_successor_start(segment, segment.start_counter + segment.span_ticks);
   return leap_start && start_time < *leap_start &&

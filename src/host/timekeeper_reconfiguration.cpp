@@ -81,13 +81,6 @@ void Timekeeper::apply_correction(const HostSettings& settings, bool is_envelope
   if (!has_bound()) {
     discard_bound();
   }
-  start_withdrawal();
-}
-
-void Timekeeper::withdraw_carried_answers() {
-  if ((publisher_.get_segment().flags & kRouteCompensatedFlag) != 0) {
-    start_withdrawal();
-  }
 }
 
 void Timekeeper::start_withdrawal() {
@@ -95,7 +88,10 @@ void Timekeeper::start_withdrawal() {
   has_inherited_segment_ = publisher_.get_segment().span_ticks != 0;
   withdrawal_deadline_ =
       std::min(withdrawal_deadline_.value_or(CounterTime::max()), now_ + kUpdateTimeout);
-  schedule_update(*withdrawal_deadline_ - now_);
+  publisher_.shorten_segment(
+      now_ticks_ + scale_.to_ticks(std::max(*withdrawal_deadline_ - now_, Duration::zero())));
+  // The replacement must precede that end, even if no server replies.
+  schedule_update(kCommitWait);
   if (published_estimate_) {
     exchange_deadline_ = now_;
   }

@@ -1,23 +1,13 @@
 #include "nts/client_pool.h"
 
-#include <openssl/sha.h>
-
 #include <algorithm>
 #include <utility>
 
 #include <fmt/format.h>
 
+#include "ntp/secret_digest.h"
+
 namespace curlew {
-namespace {
-
-std::string format_digest(std::string_view trusted_certificates) {
-  const ByteView certificates = view_as_bytes(trusted_certificates);
-  std::array<std::uint8_t, SHA256_DIGEST_LENGTH> digest{};
-  SHA256(certificates.data(), certificates.size(), digest.data());
-  return fmt::format("{:02x}", fmt::join(digest, ""));
-}
-
-}  // namespace
 
 std::string make_session_key(const NtsSettings& settings, const SocketAddress& address) {
   return fmt::format("{} {} {} {} {}", settings.server_name, settings.key_port, address.to_string(),

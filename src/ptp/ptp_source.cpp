@@ -66,6 +66,8 @@ ReplyStatus PtpSource::add_measurement(Measurement exchange, SourceKind kind,
   exchange.answered_request_index = exchange.request_index;
   exchange.reply_flag = {exchange.counter_send, exchange.server_receive, exchange.leap};
   actions.measurement = exchange;
+  // IEEE 1588 requires both leap flags to be false on any other time scale.
+  actions.can_deny_leap_second = (grandmaster.time_flags & Grandmaster::kPtpTimescale) != 0;
   return ReplyStatus::kMeasured;
 }
 

@@ -43,6 +43,8 @@ struct PtpActions {
   std::optional<std::uint64_t> request_index;
   /// Its times are UTC, and its `root_distance` is only the error that the source admits.
   std::optional<Measurement> measurement;
+  /// Whether the source of `measurement` could have announced a leap second.
+  bool can_deny_leap_second = false;
   /// Earlier measurements from this counter value on are invalid.
   std::optional<std::uint64_t> suspect_counter;
   ReplyStatus status = ReplyStatus::kDeferred;

@@ -15,6 +15,8 @@ constexpr Duration kTimestampRounding{2};
 /// In the end of a month, clients take a reply without an announcement for a denial. This covers
 /// the 40 s of LeapTracker and the error of their clocks.
 constexpr Duration kRelayDenialPeriod = std::chrono::seconds{41};
+/// By then a relay has final denials, and its clients need no less.
+constexpr Duration kRelayFinalDenialPeriod = std::chrono::milliseconds{3500};
 
 UnixTime to_unix_time(std::int64_t time_ns) { return UnixTime{Duration{time_ns}}; }
 
@@ -26,23 +28,24 @@ Duration get_proved_distance(const RecordedTime& time) {
 }
 
 /// `time` is that of `segment` at `counter`.
-LeapIndicator select_leap_indicator(const Segment& segment, int leap_seconds, std::uint64_t counter,
-                                    UnixTime time) {
+LeapIndicator select_leap_indicator(const Segment& segment, const RelayState& state,
+                                    std::uint64_t counter, UnixTime time) {
   using std::chrono::days;
   const std::chrono::sys_days midnight = std::chrono::floor<days>(time) + days{1};
   const Duration remaining = midnight - time;
-  if ((leap_seconds == 0 && remaining > kRelayDenialPeriod) ||
+  if ((state.leap_seconds == 0 && remaining > kRelayDenialPeriod) ||
       std::chrono::year_month_day{midnight}.day() != std::chrono::day{1}) {
     return LeapIndicator::kNone;
   }
-  if (leap_seconds != 0) {
-    return leap_seconds > 0 ? LeapIndicator::kInsertSecond : LeapIndicator::kDeleteSecond;
+  if (state.leap_seconds != 0) {
+    return state.leap_seconds > 0 ? LeapIndicator::kInsertSecond : LeapIndicator::kDeleteSecond;
   }
-  // Only a denial lets the proved interval cross midnight, and only a fresh one is still current.
+  // Only a final denial lets the proved interval cross midnight. Only a fresh denial is current.
   const std::uint64_t span_ticks = WideExtension::decode_flags(segment.flags).span_ticks;
-  const bool is_denied =
-      to_unix_time(extrapolate_estimate(segment, segment.start_counter + span_ticks)) > midnight &&
-      counter - segment.start_counter < segment.fresh_ticks;
+  const bool is_denied = ((state.has_provisional_denial && remaining > kRelayFinalDenialPeriod) ||
+                          to_unix_time(extrapolate_estimate(
+                              segment, segment.start_counter + span_ticks)) > midnight) &&
+                         counter - segment.start_counter < segment.fresh_ticks;
   return is_denied ? LeapIndicator::kNone : LeapIndicator::kUnsynchronized;
 }
 
@@ -74,8 +77,8 @@ ReferenceReading make_relay_reading(const Segment& segment, std::uint64_t counte
   if (!is_encodable(receive) || !is_encodable(transmit) || distance.count() > kMaxBoundNs) {
     return make_unsynchronized_reading();
   }
-  const LeapIndicator leap = select_leap_indicator(
-      segment, state->leap_seconds, timing.transmit_counter, to_unix_time(transmit.time_ns));
+  const LeapIndicator leap = select_leap_indicator(segment, *state, timing.transmit_counter,
+                                                   to_unix_time(transmit.time_ns));
   if (leap == LeapIndicator::kUnsynchronized) {
     return make_unsynchronized_reading();
   }

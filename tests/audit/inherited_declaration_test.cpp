@@ -65,12 +65,12 @@ TEST_F(InheritedDeclarationTest, DowntimeAfterAReloadThatRemovesThemIsContradict
   run_for(1s);
   declare_delays(0us);
   host->reconfigure(settings, read_counter());
-  run_for(200ms);
+  run_for(1ms);
   flush_history();
   kill_host();
-  ASSERT_TRUE(run_with_wrong_answers(20s));
-  // The daemon's record of the page's settings is empty until the reload's first publication.
-  settings.page_settings_counter = std::numeric_limits<CounterTicks>::max();
+  // The page ends these answers 1.5 s after the reload.
+  ASSERT_TRUE(run_with_wrong_answers(1400ms));
+  run_for(20s);
   start_host();
   disprove_and_audit();
 }

@@ -17,23 +17,12 @@ class RandomDeclarationsTest : public RecordedHistoryTest,
  public:
   RandomDeclarationsTest() { settings.route_floors = make_route_floors(std::get<1>(GetParam())); }
 
-  void handle_publication(const Segment& segment) override {
-    RecordedHistoryTest::handle_publication(segment);
-    settings_counter_ = settings_counter_.value_or(change_counter_);
-  }
-
   /// Applies the declarations as the daemon does, with its record of the page's settings.
   void apply_declarations(std::bitset<6> mask) {
-    const bool has_changed = std::exchange(declared_servers_, mask) != mask;
+    declared_servers_ = mask;
     for (std::size_t index = 0; index < mask.size(); ++index) {
       settings.servers[index].min_delays = mask[index] ? MinDelays{495us, 495us} : MinDelays{};
     }
-    settings.page_settings_counter.reset();
-    if (has_changed || !settings_counter_) {
-      settings.page_settings_counter =
-          std::exchange(settings_counter_, std::nullopt).value_or(UINT64_MAX);
-    }
-    change_counter_ = read_counter();
     if (host) {
       host->reconfigure(settings, read_counter());
     } else {
@@ -115,8 +104,6 @@ class RandomDeclarationsTest : public RecordedHistoryTest,
 
  private:
   std::mt19937 random_{static_cast<unsigned>(std::get<0>(GetParam()))};
-  std::optional<CounterTicks> settings_counter_ = 0;
-  CounterTicks change_counter_ = 0;
 };
 
 TEST_P(RandomDeclarationsTest, DisproofContradictsEveryWrongAnswer) {

@@ -152,12 +152,14 @@ TEST_F(TraceabilityTest, DowntimeAfterAReloadThatReplacesTheServersIsUntraceable
   host->reconfigure(settings, read_counter());
   run_for(200ms);
   kill_host();
-  run_for(20s);
+  // The page ends these answers 1.5 s after the reload.
+  run_for(1200ms);
   ASSERT_TRUE(read_clock().has_time());
   const UnixTime end = true_time;
+  run_for(20s);
   start_host();
   run_for(10s);
-  EXPECT_FALSE(is_traceable(end - 2s, end));
+  EXPECT_FALSE(is_traceable(end - 1s, end));
 }
 
 TEST_F(TraceabilityTest, LocalClocksJustBeforeACrashAreWritten) {

@@ -64,6 +64,19 @@ class StalledCommitTest : public testing::Test {
   std::uint64_t preemption_ticks = 0;
 };
 
+TEST_F(StalledCommitTest, ShorteningKeepsTheAnswersUntilItsEnd) {
+  counter += 2 * kMillisecondTicks;
+  const std::uint64_t end_counter = counter + 1500 * kMillisecondTicks;
+  const Reading last_reading = read_page_at(*page, end_counter - 1);
+  writer->shorten_segment(end_counter);
+  for (const ClockPage* state : {open_page.get(), page.get()}) {
+    EXPECT_TRUE(read_page_at(*state, counter).has_time());
+    EXPECT_EQ(read_page_at(*state, end_counter - 1).time_ns, last_reading.time_ns);
+    EXPECT_FALSE(read_page_at(*state, end_counter).has_time());
+  }
+  EXPECT_EQ(writer->find_served_time(2 * end_counter), last_reading.time_ns);
+}
+
 TEST_F(StalledCommitTest, ReportsOnlyAStallThatReadersNotice) {
   stall_ticks = kMillisecondTicks - 1;
   publish_time();

@@ -1,1 +1,1 @@
-curlew_add_test(daemon_test curlew_daemon curlew_status)
+curlew_add_test(daemon_test curlew_daemon curlew_ptp_mock curlew_status host_test_world)

@@ -133,22 +133,30 @@ TEST_P(LateAnnouncementTest, DisputeOfAnInheritedSegmentOutlastsASecondCrash) {
   expect_no_answer_across_midnight();
 }
 
-/// A documented limit: the host has the packets of a month end without a leap second.
-TEST_P(LateAnnouncementTest, OutageAfterTheDenialsIsOneSecondWrongUntilTheServersReturn) {
+TEST_P(LateAnnouncementTest, OutageAfterTheDenialsEndsHoldoverAtMidnight) {
   stop_servers(6);
   leap_second.direction = GetParam();
   run_for(17s);
-  expected_error.reset();
-  run_for(5s);
-  expected_error = GetParam() * 1s;
-  run_for(20s);
-  EXPECT_EQ(read_clock().status, ClockStatus::kHoldover);
-  expected_error.reset();
+  EXPECT_EQ(unanswered_probe_count, 0);
+  expect_no_answer_across_midnight();
   servers.assign(6, {});
-  run_for(10s);
-  expected_error = 0s;
-  EXPECT_TRUE(was_alarm_raised(AlarmKind::kContradiction));
-  EXPECT_TRUE(read_clock().has_time());
+  EXPECT_LT(run_until_answer(), 10s);
+  EXPECT_FALSE(was_alarm_raised(AlarmKind::kContradiction));
+}
+
+TEST_P(LateAnnouncementTest, ChronyFeedsDenyNothing) {
+  for (TestServer& server : std::span(servers).first(4)) {
+    server.modify_reading = [](ReferenceReading& reading) {
+      reading.leap = LeapIndicator::kNone;
+      reading.stratum = 12;
+      reading.reference_id = make_reference_id("CRLW");
+    };
+  }
+  leap_second.direction = GetParam();
+  run_for(18500ms);
+  EXPECT_FALSE(read_clock().has_time());
+  servers.assign(6, {});
+  EXPECT_LT(run_until_answer(), 10s);
 }
 
 TEST_P(LateAnnouncementTest, AdoptionIsSavedAtOnce) {
@@ -191,6 +199,24 @@ TEST_P(FalseAnnouncementTest, CostsNoAnswerWhileFourServersDenyIt) {
 INSTANTIATE_TEST_SUITE_P(IntervalsAndStarts, FalseAnnouncementTest,
                          testing::Combine(testing::Values(1s, 4s, 16s),
                                           testing::Values(19s, 4s, 1500ms, 500ms)));
+
+/// The parameter seeds the host, and moves its polls by that many seconds.
+class SlowHostLeapTest : public LeapSecondTest, public testing::WithParamInterface<int> {};
+
+TEST_P(SlowHostLeapTest, OneMorePollGetsTheDenialsThatAnOutageCost) {
+  settings.min_poll_interval = settings.poll_interval = 16s;
+  settings.seed = GetParam();
+  reboot_machine(kMidnight - 10min - std::chrono::seconds{GetParam()} - true_time);
+  synchronize_host();
+  run_for(kMidnight - 30s - true_time);
+  stop_servers(6);
+  run_for(25s);
+  servers.assign(6, {});
+  run_for(1min);
+  EXPECT_EQ(unanswered_probe_count, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(PollPhases, SlowHostLeapTest, testing::Range(0, 16, 4));
 
 /// The parameter moves the polls by that many seconds.
 class InterleavedLeapFlagTest : public LeapSecondTest, public testing::WithParamInterface<int> {

@@ -118,6 +118,23 @@ TEST_F(LeapSecondTest, UnsavedCancellationOutlastsARestart) {
   run_for(20s);
 }
 
+TEST_F(LeapSecondTest, UnsavedCancellationOfADeletedSecondOutlastsARestart) {
+  servers.assign(6, TestServer{[](ReferenceReading& reading) {
+                   reading.leap = LeapIndicator::kDeleteSecond;
+                 }});
+  start_before_midnight(0);
+  run_for(2min);
+  disk.set_fault_mode(sim::DiskFaultMode::kFull);
+  servers.assign(6, {});
+  run_for(5s);
+  kill_host();
+  stop_servers(6);
+  start_host();
+  run_for(1s);
+  EXPECT_FALSE(get_status().pending_leap_time);
+  run_for(1min);
+}
+
 /// The parameter moves the periodic saves by that many seconds.
 class FinalDenialTest : public LeapSecondTest, public testing::WithParamInterface<int> {};
 

@@ -1,7 +1,5 @@
 // A start on a page that rests on other settings, during a detour that only the saved bound spans.
 
-#include <limits>
-
 #include "host/world/host_fixture.h"
 
 namespace curlew {
@@ -9,9 +7,6 @@ namespace {
 
 class PageSettingsTest : public HostFixture {
  protected:
-  /// The daemon's record has no counter from a change of settings until the next publication.
-  static constexpr CounterTicks kUnknownCounter = std::numeric_limits<CounterTicks>::max();
-
   void SetUp() override {
     for (ServerSettings& server : settings.servers) {
       server.address = server.name + ".invalid:123";
@@ -37,9 +32,8 @@ class PageSettingsTest : public HostFixture {
     run_for(1us);
   }
 
-  void restart_host(CounterTicks page_settings_counter) {
+  void restart_host() {
     kill_host();
-    settings.page_settings_counter = page_settings_counter;
     start_host();
   }
 
@@ -52,25 +46,24 @@ class PageSettingsTest : public HostFixture {
 TEST_F(PageSettingsTest, RestartBeforeTheFirstPublicationOfAReloadKeepsTheBound) {
   declare_delays(6, 30us);
   reload_settings();
-  restart_host(kUnknownCounter);
+  restart_host();
   expect_continuous_answers();
 }
 
 TEST_F(PageSettingsTest, RestartAfterACorrectionOfOneServerKeepsTheBound) {
   declare_delays(1, 0us);
   reload_settings();
-  restart_host(kUnknownCounter);
+  restart_host();
   expect_continuous_answers();
 }
 
 TEST_F(PageSettingsTest, SeveralChangesWithinOneSaveIntervalKeepTheBound) {
-  CounterTicks change_counter = read_counter();
   declare_delays(6, 30us);
   reload_settings();
   for (const Duration delay : {40us, 50us}) {
     run_for(500ms);
     declare_delays(6, delay);
-    restart_host(std::exchange(change_counter, read_counter()));
+    restart_host();
   }
   expect_continuous_answers();
 }
@@ -81,7 +74,7 @@ TEST_F(PageSettingsTest, RestartAfterACorrectionOfAllServersServesTheUndeclaredB
   ASSERT_GT(UnixTime{Duration{read_clock().earliest_ns}}, get_utc() - 115us);
   declare_delays(6, 0us);
   reload_settings();
-  restart_host(kUnknownCounter);
+  restart_host();
   run_for(1600ms);
   ASSERT_TRUE(read_clock().has_time());
   EXPECT_LT(UnixTime{Duration{read_clock().earliest_ns}}, get_utc() - 125us);
@@ -98,7 +91,7 @@ TEST_F(PageSettingsTest, CalibrationThatIsOlderThanThePageReplacesItsAnswers) {
   ASSERT_LT(read_clock().get_bound_ns(), 50'000);
   stop_servers(6);
   declare_delays(6, 20us);
-  restart_host(kUnknownCounter);
+  restart_host();
   run_for(1600ms);
   EXPECT_GT(read_clock().get_bound_ns(), 95'000);
   expect_continuous_answers();

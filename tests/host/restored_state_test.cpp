@@ -87,7 +87,18 @@ TEST_F(RestoredStateTest, Version6CalibrationResumesTheBoundInItsBoot) {
 
 TEST_F(RestoredStateTest, DisproofByAFirstExchangeDropsAnInheritedInterval) {
   expect_resumed_bound("host/fixtures/calibration-v5-shifted-server", 5);
-  settings.servers[0].min_delays = {150us, 150us};
+  // A change of the settings would drop the interval too, so both records get the declaration.
+  const MinDelays delays = settings.servers[0].min_delays = {150us, 150us};
+  const auto declare_delays = [&delays](Calibration calibration) {
+    calibration.servers[0].min_delays = delays;
+    Bytes bytes;
+    encode_calibration(calibration, bytes);
+    return bytes;
+  };
+  disk.restore_image(
+      {{"calibration", declare_delays(CalibrationStore(disk).load_calibrations().generations[0])}});
+  settings.settings_record =
+      declare_delays(decode_calibration(settings.settings_record.value()).value());
   restart_host();
   host->request_save(read_counter());
   run_for(1s);

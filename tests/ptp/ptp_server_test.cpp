@@ -158,7 +158,6 @@ TEST_F(PtpServerTest, RestartWithOtherSettingsInvalidatesEarlierExchanges) {
   run_for(100ms);
   kill_host();
   settings.servers[0].ptp.max_clock_class = 6;
-  settings.page_settings_counter = read_counter();
   start_host();
   run_for(1s);
   EXPECT_GT(read_clock().get_bound_ns(), 90'000U);
@@ -290,6 +289,28 @@ TEST_P(PtpLeapTest, NoExchangeUsesAnOutdatedOffset) {
 INSTANTIATE_TEST_SUITE_P(Leaps, PtpLeapTest,
                          testing::Combine(testing::Values(SourceKind::kPtp, SourceKind::kPhc),
                                           testing::Values(1, -1), testing::Values(0s, 3s, 20s)));
+
+/// Three of five sources send UTC, which has no leap flag. The parameter is the leap's direction.
+class PtpUtcLeapTest : public PtpFixture, public testing::WithParamInterface<int> {};
+
+TEST_P(PtpUtcLeapTest, ServersOnUtcDenyNoLeapSecond) {
+  settings.servers.resize(5);
+  for (const std::size_t index : {0, 1, 2}) {
+    add_peer(index).server.state.is_tai = false;
+  }
+  const UnixTime midnight = std::chrono::sys_days{std::chrono::year{2027} / 7 / 1};
+  reboot_machine(midnight - 3min - true_time);
+  leap_second = {.leap_time = midnight, .direction = GetParam()};
+  synchronize_host();
+  run_for(midnight - 1100ms - true_time);
+  EXPECT_EQ(unanswered_probe_count, 0);
+  run_for(200ms);
+  EXPECT_FALSE(read_clock().has_time());
+  EXPECT_LT(run_until_answer(), 10s);
+  EXPECT_FALSE(was_alarm_raised(AlarmKind::kContradiction));
+}
+
+INSTANTIATE_TEST_SUITE_P(Directions, PtpUtcLeapTest, testing::Values(1, -1, 0));
 
 TEST_F(PtpServerTest, AnswersThroughAnOrdinaryMonthEnd) {
   use_only_peer();

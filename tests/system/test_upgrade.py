@@ -23,7 +23,7 @@ from scripted_server import get_addresses, start_scripted_servers
 
 RELEASE_DIRECTORY = SOURCE_DIRECTORY / "build/releases"
 # The arguments with which the reader program of each release runs two readers.
-RELEASES = {"0.1.0": [2], "0.5.0": [2, 0]}
+RELEASES = {"0.1.0": [2], "0.5.0": [2, 0], "0.6.0": [2, 0]}
 # A root dispersion of 26 is 396.7 us.
 HEALTHY_SETTINGS = (
     'healthy_root_distance = "397us"\nhealthy_stratum = 1\nmax_reference_age = "5s"\n'

@@ -40,6 +40,8 @@ enum class RequestKind : std::uint8_t {
   kFollowUp,  ///< A request that follows a reply at once.
   /// A poll that checks another server's disagreement with the served time.
   kConfirmation,
+  /// Asks for a final denial of a leap second, even if the last request was lost.
+  kLeapVote,
   kSkipped,  ///< A regular poll that the RequestLimit does not permit. It has no request.
 };
 

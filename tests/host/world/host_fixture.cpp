@@ -41,6 +41,7 @@ void HostFixture::kill_host() {
 void HostFixture::delete_runtime_files() {
   *page = {};
   settings.distrust_record.clear();
+  settings.settings_record = Bytes{};
 }
 
 void HostFixture::reboot_machine(Duration downtime) {

@@ -67,6 +67,11 @@ class HostFixture : public testing::Test, public HostActions {
   /// Also declares the header that the server now sends as its healthy state.
   void declare_max_error(std::size_t server_index, Duration max_error);
 
+  /// Lets all servers answer the requests that are signed with one of `keys`.
+  void set_server_keys(std::span<const SymmetricKey> keys) {
+    responder_ = ServerResponder(keys, &interleaved_table_);
+  }
+
   Reading read_clock();
   [[nodiscard]] CounterTicks read_counter() const;
   [[nodiscard]] UnixTime get_utc() const;
@@ -78,6 +83,9 @@ class HostFixture : public testing::Test, public HostActions {
   void start_save(ByteView encoded_calibration) override { pending_save_ = encoded_calibration; }
   void write_distrust_record(ByteView record) override {
     settings.distrust_record.assign(record.begin(), record.end());
+  }
+  void write_settings_record(ByteView record) override {
+    settings.settings_record.emplace(record.begin(), record.end());
   }
   void handle_alarm(const Alarm& alarm) override { alarms.push_back(alarm); }
   /// Called with each periodic read of the clock.

@@ -7,12 +7,11 @@
 
 namespace curlew {
 
-/// Keeps the record of HostActions::write_distrust_record() beside the clock page, where it
-/// outlasts the process.
-class DistrustFile {
+/// Keeps a record of HostActions beside the clock page, where it outlasts the process.
+class RecordFile {
  public:
   /// Reads the record of the previous daemon. It is empty if the file is missing or unreadable.
-  explicit DistrustFile(const std::filesystem::path& runtime_directory);
+  explicit RecordFile(std::filesystem::path path);
 
   [[nodiscard]] const Bytes& get_record() const { return record_; }
 
@@ -21,6 +20,11 @@ class DistrustFile {
   [[nodiscard]] bool has_file() const {
     std::error_code error;
     return std::filesystem::exists(path_, error);
+  }
+
+  void remove_file() const {
+    std::error_code error;
+    std::filesystem::remove(path_, error);
   }
 
   /// Also restores a deleted file. A failure leaves the previous record.
