@@ -8,6 +8,13 @@ foreach(test_file IN LISTS test_files)
                        ENVIRONMENT CURLEW_BUILD_DIRECTORY=${PROJECT_BINARY_DIR})
 endforeach()
 
+# These need their processes to run on time, so scripts/test.sh starts them after all other tests.
+# Each reserves far more cores than it uses.
+set(real_time_tests check_promises check_stream detour_daemon fleet live live_shards live_sources
+    live_verdicts load_shedding ptp stream_backlog)
+list(TRANSFORM real_time_tests PREPEND system.test_)
+set_tests_properties(${real_time_tests} PROPERTIES LABELS "system;real_time" PROCESSORS 8)
+
 # CTest knows no durations in a new build directory, and the longest tests must start first.
 set_tests_properties(system.test_check_promises system.test_search_bound
                      PROPERTIES COST 200)

@@ -86,11 +86,11 @@ def test_no_later_transaction_gets_an_earlier_timestamp(curlew: ModuleType, tmp_
             for server in servers[2:]:
                 server.forward_delay_ns += DETOUR_NS * (index % 4 == 2)
         time.sleep(8)
+        wait_until(lambda: all(len(log) > 50 for log in logs), "over 50 commits of each host")
         stop.set()
         for future in futures:
             future.result()
 
-    assert all(len(log) > 50 for log in logs)
     assert not any(transaction.is_synchronized for transaction in logs[0] + logs[1])
     transactions = list(itertools.chain(*logs))
     assert all(entry.start_ns < entry.timestamp_ns < entry.end_ns for entry in transactions)
