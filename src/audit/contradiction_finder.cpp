@@ -172,6 +172,10 @@ void ContradictionFinder::add_block(const HistoryBlock& block, const Segment& la
   if (transition == BlockTransition::kRepetition) {
     return;
   }
+  if (transition != BlockTransition::kContinuation) {
+    add_interruption();
+  }
+  is_last_block_continued_ = block.is_continued;
   update_run(block, transition);
   holdover_tracker_.start_block(block, transition);
   restore_trackers(block, transition);
@@ -184,10 +188,24 @@ void ContradictionFinder::add_block(const HistoryBlock& block, const Segment& la
                             : Period{last_answer_period_->end, last_answer_period_->end};
   tenure_tracker_.finish_block(block, transition, period, dater_);
   relay_tracker_.add_block(block, period);
-  std::ranges::copy(declaration_tracker_.add_block(block, transition, period),
-                    std::back_inserter(false_declaration_periods_));
+  const std::vector<Period> false_periods =
+      declaration_tracker_.add_block(block, transition, period);
+  std::ranges::copy(false_periods, std::back_inserter(false_declaration_periods_));
+  // A running daemon may have recorded a contradiction with that disproof.
+  if (!false_periods.empty() && declaration_tracker_.has_inferred_disproof()) {
+    periods_by_cause_[FailureCause::kFaultModel].add_period(interrupted_period_);
+  }
   for (const Period& holdover : holdover_tracker_.get_block_holdovers()) {
     holdovers_.add_period(holdover);
+  }
+}
+
+void ContradictionFinder::add_interruption() {
+  if (const Period period = get_unconfirmed_period(); !period.is_empty()) {
+    interrupted_period_ = period;
+  }
+  if (is_last_block_continued_) {
+    unrefined_periods_.add_period({last_span_end_ - kRefinementHorizon, last_span_end_});
   }
 }
 
@@ -224,7 +242,7 @@ void ContradictionFinder::visit_periods(
 
 PeriodSet ContradictionFinder::list_unrefined_periods() const {
   constexpr Duration kMargin = kRefinementHorizon + std::chrono::seconds{1};
-  PeriodSet periods;
+  PeriodSet periods = unrefined_periods_;
   visit_periods([&](const Period& period, FailureCause /*cause*/) {
     const Period part = period.intersect_with(kAllTime);
     periods.add_period({part.begin - kMargin, part.end + kMargin});

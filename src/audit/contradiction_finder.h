@@ -51,7 +51,8 @@ class ContradictionFinder {
   /// The periods of each cause come in ascending order.
   void visit_periods(const std::function<void(const Period&, FailureCause)>& handle_period) const;
 
-  /// Returns the served times whose refined bounds could rest on a contradicted answer.
+  /// Returns the served times whose refined bounds could rest on a contradicted answer, or on one
+  /// whose contradiction may be lost.
   [[nodiscard]] PeriodSet list_unrefined_periods() const;
 
   [[nodiscard]] HostEvidence make_evidence() const;
@@ -69,6 +70,8 @@ class ContradictionFinder {
   void restore_trackers(const HistoryBlock& block, BlockTransition transition);
   /// Resets the state of the run if `block` does not continue it.
   void update_run(const HistoryBlock& block, BlockTransition transition);
+  /// Call before a block that does not continue its predecessor.
+  void add_interruption();
   void add_span(const ServedSpan& span);
   void add_alarm(const AlarmRecord& record, const HistoryBlock& block);
   void add_answer(const ServedSpan& span);
@@ -112,6 +115,11 @@ class ContradictionFinder {
   DeclarationTracker declaration_tracker_;
 
   PeriodSet holdovers_;
+  /// Before each loss of records, which may have had an alarm.
+  PeriodSet unrefined_periods_;
+  bool is_last_block_continued_ = false;
+  /// get_unconfirmed_period() at the last interruption of the records.
+  Period interrupted_period_;
   /// Without the holdovers that follow them, which may not have ended yet.
   std::vector<Period> false_declaration_periods_;
   std::map<FailureCause, PeriodSet> periods_by_cause_;

@@ -1,6 +1,7 @@
 #include "audit/counter_jump_index.h"
 
 #include <algorithm>
+#include <limits>
 #include <utility>
 
 #include "history/time_step.h"
@@ -8,8 +9,12 @@
 namespace curlew {
 
 void CounterJumpIndex::add_block(const HistoryBlock& block) {
-  if (boot_id_ != block.counter_identity.boot_id ||
+  if (source_ranges_.empty() || boot_id_ != block.counter_identity.boot_id ||
       source_name_ != block.counter_identity.source_name) {
+    if (boot_id_ != block.counter_identity.boot_id) {
+      source_ranges_.clear();
+    }
+    source_ranges_.push_back({block.get_begin_counter(), block.end_counter});
     boot_id_ = block.counter_identity.boot_id;
     source_name_ = block.counter_identity.source_name;
     last_answer_ = {};
@@ -18,6 +23,7 @@ void CounterJumpIndex::add_block(const HistoryBlock& block) {
     last_pair_.reset();
     alarm_counters_.clear();
   }
+  extend_source_range(block);
   const std::ptrdiff_t earlier_alarm_count = std::ssize(alarm_counters_);
   for (const AlarmRecord& record : block.alarms) {
     if (record.alarm.is_active && record.alarm.kind == AlarmKind::kCounterDiscontinuity) {
@@ -56,6 +62,18 @@ void CounterJumpIndex::add_block(const HistoryBlock& block) {
   end_counter_ = block.end_counter;
   if (!block.clock_samples.empty()) {
     alarm_counters_.erase(alarm_counters_.begin(), alarm_counters_.begin() + earlier_alarm_count);
+  }
+}
+
+void CounterJumpIndex::extend_source_range(const HistoryBlock& block) {
+  CounterRange& range = source_ranges_.back();
+  range = {std::min(range.earliest, block.get_begin_counter()),
+           std::max(range.latest, block.end_counter)};
+  // A running daemon goes on after its last record, and the page of a stopped one for a while.
+  unrecorded_end_counter_ = std::numeric_limits<CounterTicks>::max();
+  if (!block.is_continued) {
+    unrecorded_end_counter_ =
+        block.end_counter + (block.spans.empty() ? 0 : block.spans.back().segment.span_ticks);
   }
 }
 
@@ -102,6 +120,14 @@ void CounterJumpIndex::check_last_pair(double ticks_per_second) {
 }
 
 bool CounterJumpIndex::may_repeat_value(CounterTicks counter) const {
+  const auto has_value = [&](const CounterRange& range) {
+    return range.earliest <= counter &&
+           (counter < range.latest ||
+            (&range == &source_ranges_.back() && counter < unrecorded_end_counter_));
+  };
+  if (source_ranges_.size() > 1 && std::ranges::count_if(source_ranges_, has_value) > 1) {
+    return true;
+  }
   // The jump may have come just after the first sample, or just before the last.
   return std::ranges::any_of(jumps_,
                              [value = static_cast<double>(counter)](const SamplePair& jump) {

@@ -8,8 +8,9 @@
 
 namespace curlew {
 
-/// Finds the values that a backward jump of one boot's counter may have repeated. The spans do not
-/// show them all, because the counter also runs while no daemon records it.
+/// Finds the values that a backward jump of one boot's counter, or a change of its source, may have
+/// repeated. The spans do not show them all, because the counter also runs while no daemon records
+/// it.
 class CounterJumpIndex {
  public:
   /// Blocks are added in the order of the history.
@@ -31,6 +32,8 @@ class CounterJumpIndex {
   /// Moves `last_pair_` to `jumps_` if it may contain a backward jump.
   void check_last_pair(double ticks_per_second);
 
+  void extend_source_range(const HistoryBlock& block);
+
   /// Adds a jump for each step forward of the served time across a downtime.
   void check_downtimes(const HistoryBlock& block);
 
@@ -45,6 +48,9 @@ class CounterJumpIndex {
   /// Of the counter_discontinuity alarms, from the block of `last_sample_` on.
   std::vector<double> alarm_counters_;
   std::vector<SamplePair> jumps_;
+  /// The recorded values of each source, and how far the last one may have been read after them.
+  std::vector<CounterRange> source_ranges_;
+  CounterTicks unrecorded_end_counter_ = 0;
 };
 
 }  // namespace curlew

@@ -74,9 +74,11 @@ std::vector<Period> DeclarationTracker::add_block(const HistoryBlock& block,
       trusted_use_indexes_.push_back(use_index);
     }
   }
+  const std::size_t overlap_count = overlaps.size();
   std::erase_if(interrupted_uses_, [&](InterruptedUse& interrupted) {
     return check_interrupted_use(interrupted, block, period, overlaps);
   });
+  has_inferred_disproof_ = overlaps.size() > overlap_count;
   return overlaps;
 }
 

@@ -62,6 +62,8 @@ class DeclarationTracker {
   /// declaration's, so it applies only to equal ones.
   [[nodiscard]] std::vector<Period> apply_external_disproof(const DeclarationDisproof& disproof);
 
+  /// Whether some periods of the last add_block() are due to a disproof that no block has.
+  [[nodiscard]] bool has_inferred_disproof() const { return has_inferred_disproof_; }
   /// Returns those that the host measured.
   [[nodiscard]] const std::vector<DeclarationDisproof>& get_disproofs() const { return disproofs_; }
   [[nodiscard]] const std::vector<RecordedUse>& get_uses() const { return uses_; }
@@ -105,6 +107,7 @@ class DeclarationTracker {
 
   std::uint64_t block_count_ = 0;
   bool follows_lost_blocks_ = false;
+  bool has_inferred_disproof_ = false;
   bool is_last_block_continued_ = false;
   CounterTicks last_end_counter_ = 0;
   std::vector<DeclarationDisproof> disproofs_;

@@ -27,7 +27,7 @@ constexpr auto kCauseLabels = std::to_array<std::pair<std::string_view, std::str
      "The host took its time from relays whose own records later put their time in doubt."},
     {"daemon_start", "The time service had just started."},
     {"daemon_restart", "The time service was stopped and started again."},
-    {"daemon_pause", "The time service was paused."},
+    {"daemon_pause", "The time service was paused, or its clock page was missing."},
     {"unavailable_server", "At least one server gave no usable reply."},
     {"wrong_server", "At least one server gave a wrong time."},
     {"distant_servers",

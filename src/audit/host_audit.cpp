@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "audit/clone_detector.h"
 #include "audit/machine_contradictions.h"
 #include "common/text.h"
 #include "history/history_reader.h"
@@ -30,12 +31,16 @@ Result<AuditReport> audit_host(std::span<const std::filesystem::path> state_dire
     const auto checkpoints = read_legacy_checkpoints(state_directories, defects);
     Auditor auditor(settings, ContradictionFinder(checkpoints, external_evidence));
     MachineAliasScanner alias_scanner;
+    CloneDetector clone_detector;
     bool has_own_block = false;
     std::map<std::string, std::size_t> foreign_block_counts;
     const auto add_block = [&](const StoredBlock& stored) {
       if (is_from_machine(stored.block, machine_id)) {
         has_own_block = true;
         alias_scanner.add_own_block(stored.block);
+        if (state_directories.size() > 1) {
+          clone_detector.add_block(stored);
+        }
         auditor.add_block(stored.block, stored.extent.file->is_thinned);
       } else {
         ++foreign_block_counts[stored.block.counter_identity.machine_id];
@@ -51,6 +56,7 @@ Result<AuditReport> audit_host(std::span<const std::filesystem::path> state_dire
       return make_input_error("no history of machine ID {}: {}", machine_id,
                               fmt::join(defects, "; "));
     }
+    CURLEW_RETURN_IF_ERROR(clone_detector.check_directories());
     defects.insert(defects.end(), file_defects.messages.begin(), file_defects.messages.end());
     ContradictionFinder alias_finder;
     if (!foreign_block_counts.empty()) {

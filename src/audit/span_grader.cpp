@@ -120,7 +120,7 @@ CounterTicks find_centered_counter(const Segment& segment, CounterTicks begin, C
       explainer_.explain_entry(span.begin_counter, span.end_counter, entry);
     }
     if (is_always_above || entry.grade < Grade::kAboveTolerance) {
-      add_entry(span, span.begin_counter, span.end_counter, entry);
+      add_part(span, span.begin_counter, span.end_counter, entry);
       return;
     }
   }
@@ -170,10 +170,33 @@ CounterTicks find_centered_counter(const Segment& segment, CounterTicks begin, C
     if (entry.grade >= Grade::kAboveTolerance) {
       explainer_.explain_entry(begin_counter, part_end, entry);
     }
-    add_entry(span, begin_counter, part_end, entry);
+    add_part(span, begin_counter, part_end, entry);
     begin_counter = part_end;
     period.begin = entry.period.end;
   }
+}
+
+/// Divides a part that outlasts a regular update where the bound without declarations passes the
+/// tolerance, so that the grade of an instant does not depend on the part's end.
+[[gnu::always_inline]] inline void SpanGrader::add_part(const ServedSpan& span,
+                                                        CounterTicks begin_counter,
+                                                        CounterTicks end_counter,
+                                                        GradedPeriod entry) {
+  constexpr Duration kMaxRegularDuration = std::chrono::seconds{2};
+  if (entry.period.get_duration() > kMaxRegularDuration && entry.grade < Grade::kAboveTolerance &&
+      span.undeclared_margins) [[unlikely]] {
+    const CounterTicks counter =
+        find_partition_point(begin_counter, end_counter, [&](CounterTicks last_counter) {
+          return find_max_undeclared_bound(span, begin_counter, last_counter + 1) <= tolerance_;
+        });
+    if (const UnixTime time = dater_.estimate_time(counter);
+        entry.period.begin < time && time < entry.period.end) {
+      GradedPeriod first_entry = entry;
+      first_entry.period.end = entry.period.begin = time;
+      add_entry(span, std::exchange(begin_counter, counter), counter, first_entry);
+    }
+  }
+  add_entry(span, begin_counter, end_counter, entry);
 }
 
 [[gnu::always_inline]] inline void SpanGrader::add_entry(const ServedSpan& span,

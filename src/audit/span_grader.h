@@ -37,6 +37,8 @@ class SpanGrader {
   void add_convex_span(const ServedSpan& span, CounterTicks begin_counter,
                        CounterTicks end_counter);
   /// `entry` is the part [begin_counter, end_counter) of `span`.
+  void add_part(const ServedSpan& span, CounterTicks begin_counter, CounterTicks end_counter,
+                GradedPeriod entry);
   void add_entry(const ServedSpan& span, CounterTicks begin_counter, CounterTicks end_counter,
                  GradedPeriod entry);
   [[nodiscard]] Grade grade_bound(const Segment& segment, Duration bound) const;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cstdio>
+#include <functional>
 #include <map>
 
 #include "history/evidence_filter.h"
@@ -47,14 +48,40 @@ Result<> thin_files(std::span<const HistoryFile> files) {
   return {};
 }
 
+/// Orders `files`, which are in the order of their numbers, as a reader orders their first blocks.
+/// A rollback interleaves two series, whose numbers are not comparable.
+void sort_files_by_age(std::vector<HistoryFile>& files) {
+  // Includes the first estimate of a daemon that starts normally.
+  constexpr std::uint64_t kPrefixSize = 64 << 10;
+  std::vector<HistoryFile> prefixes = files;
+  std::erase_if(prefixes, std::mem_fn(&HistoryFile::is_thinned));
+  if (std::ranges::adjacent_find(prefixes, std::not_equal_to(), &HistoryFile::series) ==
+      prefixes.end()) {
+    return;
+  }
+  for (HistoryFile& prefix : prefixes) {
+    prefix.size = std::min(prefix.size, kPrefixSize);
+  }
+  std::map<std::filesystem::path, std::size_t> ranks;
+  std::ignore = merge_history_files(prefixes, [&ranks](const StoredBlock& stored) {
+    ranks.try_emplace(stored.extent.file->path, ranks.size());
+  });
+  // A file without a block follows its predecessor, and no file precedes that.
+  std::map<std::string, std::size_t> last_ranks_by_series;
+  for (const HistoryFile& file : files) {
+    std::size_t& last_rank = last_ranks_by_series[file.series];
+    last_rank = ranks[file.path] = std::max(last_rank, ranks[file.path]);
+  }
+  std::ranges::stable_sort(files, {},
+                           [&ranks](const HistoryFile& file) { return ranks[file.path]; });
+}
+
 }  // namespace
 
 Result<> expire_history_files(const HistoryFile& open_file, std::uint64_t max_byte_count) {
   CURLEW_ASSIGN_OR_RETURN(std::vector<HistoryFile> files,
                           list_history_files(open_file.path.parent_path()));
   std::erase_if(files, [&](const HistoryFile& file) { return file.path == open_file.path; });
-  std::ranges::stable_partition(
-      files, [&](const HistoryFile& file) { return file.series != open_file.series; });
   std::uint64_t evidence_size = 0;
   std::uint64_t complete_size = 0;
   for (const HistoryFile& file : files) {
@@ -62,6 +89,9 @@ Result<> expire_history_files(const HistoryFile& open_file, std::uint64_t max_by
   }
   const std::uint64_t max_complete_size =
       max_byte_count - std::min(evidence_size, max_byte_count / 2);
+  if (complete_size > max_complete_size) {
+    sort_files_by_age(files);
+  }
   std::map<std::string, std::vector<HistoryFile>> inputs_by_series;
   for (const HistoryFile& file : files) {
     if (file.is_thinned || complete_size > max_complete_size) {

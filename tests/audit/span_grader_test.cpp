@@ -43,5 +43,30 @@ TEST(SpanGraderTest, BoundThatIsWithinTheToleranceOnlyDuringASlewIsNoViolation) 
   }
 }
 
+TEST(SpanGraderTest, TimeThatIsProvedWithoutDeclarationsDoesNotDependOnThePeriodsEnd) {
+  using namespace std::chrono_literals;
+  constexpr UnixTime kStartTime{1'800'000'000s};
+  constexpr std::int64_t kStartNs = kStartTime.time_since_epoch().count();
+  constexpr CounterTicks kEndCounter = 60'000'000'000;
+  // The bound grows from 20 us by 2 us a second, and is 10 us wider without declarations.
+  const Segment segment = build_segment({.counter = 0},
+                                        {.time_ns = kStartNs,
+                                         .earliest_ns = kStartNs - 20'000,
+                                         .latest_ns = kStartNs + 20'000,
+                                         .min_rate_ppb = -2'000,
+                                         .max_rate_ppb = 2'000,
+                                         .rate_change_limit_ppb_per_s = 0.001},
+                                        1);
+  for (const Duration duration : {36s, 39s, 60s}) {
+    Auditor auditor({kStartTime, kStartTime + duration, 100us});
+    auditor.add_block({.counter_identity = {"machine", "boot", "tsc", 1'000'000'000},
+                       .end_counter = kEndCounter,
+                       .spans = {{0, kEndCounter, segment, UndeclaredMargins{10'000, 10'000}}}});
+    const GradeDurations durations = auditor.finish_report().value().host.durations;
+    EXPECT_NEAR(to_seconds(Duration{durations.get_proved_without_declarations()}), 35, 0.01)
+        << duration.count();
+  }
+}
+
 }  // namespace
 }  // namespace curlew

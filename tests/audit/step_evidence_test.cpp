@@ -254,5 +254,36 @@ TEST_F(StepEvidenceTest, DisproofAppliesToALaterUseAfterTheHostHasLostIt) {
       1min);
 }
 
+TEST_F(StepEvidenceTest, LostDisproofContradictsTheLastAnswersBeforeTheLoss) {
+  records_undeclared_bound = true;
+  record_false_declarations();
+  const Period period{true_time - 20s, true_time - 10s};
+  lose_disproof(100us);
+  EXPECT_EQ(get_duration(audit_history({period.begin, period.end, 1ms}), Grade::kContradicted),
+            10s);
+  EXPECT_EQ(audit_minute(Grade::kProved), 1min);
+}
+
+TEST_F(StepEvidenceTest, NoBoundIsRefinedInTheLastThreeMinutesBeforeAPowerLoss) {
+  for (const bool is_orderly : {true, false}) {
+    run_for(5min);
+    const UnixTime end_time = true_time;
+    if (is_orderly) {
+      get_recorder().record_stop();
+    }
+    flush_history();
+    reboot_machine(1min);
+    start_host();
+    run_for(1min);
+    ContradictionFinder finder;
+    for (const HistoryBlock& block : blocks) {
+      finder.add_block(block, {});
+    }
+    finder.finish_history();
+    EXPECT_EQ(finder.list_unrefined_periods().contains(end_time - 170s), !is_orderly);
+    EXPECT_FALSE(finder.list_unrefined_periods().contains(end_time - 190s));
+  }
+}
+
 }  // namespace
 }  // namespace curlew

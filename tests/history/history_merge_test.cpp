@@ -4,6 +4,7 @@
 #include <random>
 
 #include "history/history_reader.h"
+#include "history/retention.h"
 #include "history/test_block.h"
 #include "support/temporary_directory.h"
 
@@ -67,6 +68,25 @@ TEST_F(HistoryMergeTest, AnyCopiesAndPrefixesInAnyDirectoriesGiveEachBlockOnceIn
     std::iota(expected_indexes.begin(), expected_indexes.end(), 0);
     ASSERT_EQ(read_indexes(), expected_indexes) << seed;
   }
+}
+
+TEST_F(HistoryMergeTest, OldestFilesExpireFirstInAnySeries) {
+  // The files without a series are from before an upgrade, and from a rollback.
+  const std::vector<HistoryFile> files{{"", 1}, {first_series, 1000}, {first_series, 1001}, {"", 2},
+                                       {"", 3}, {first_series, 1002}};
+  for (std::uint64_t index = 0; index < files.size(); ++index) {
+    write_file("live", files[index], encode_quiet_block(index, std::to_string(index)));
+  }
+  const std::filesystem::path directory = directories.front() / kHistoryDirectoryName;
+  ASSERT_TRUE(expire_history_files({.series = first_series, .path = directory / "open"},
+                                   3 * encode_quiet_block(0, "0").size()));
+  std::vector<std::uint64_t> complete_numbers;
+  for (const HistoryFile& file : list_history_files(directory).value_or(files)) {
+    if (!file.is_thinned) {
+      complete_numbers.push_back(file.number);
+    }
+  }
+  EXPECT_THAT(complete_numbers, ElementsAre(2, 3, 1002));
 }
 
 TEST_F(HistoryMergeTest, NumbersOrderASeriesAcrossDirectoriesAfterAStepBack) {

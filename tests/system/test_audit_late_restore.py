@@ -47,3 +47,16 @@ def test_directories_of_one_host_are_audited_together(
     assert (result.returncode, json.loads(result.stdout)["host_count"]) == (0, 2)
     result = run_program(*command, first, other_host, second)
     assert (result.returncode, "--join-machines" in result.stdout) == (3, True)
+
+
+@pytest.mark.parametrize("second_boot_id", ["boot", "other"])
+def test_clones_that_ran_at_once_are_not_joined(tmp_path: Path, second_boot_id: str) -> None:
+    stopped = write_history(tmp_path / "stopped", Block(0, 20), Block(20, 40))
+    running = write_history(
+        tmp_path / "running",
+        *(Block(second, second + 20, boot_id=second_boot_id) for second in range(5, 200, 20)),
+    )
+    healthy = write_history(tmp_path / "healthy", Block(0, 200, machine_id="bb"))
+    options = ("--join-machines", "--fail-on-violation", *format_period(100, 150))
+    result = run_program("curlewctl", "audit", *options, stopped, running, healthy)
+    assert (result.returncode, "ran at the same time" in result.stdout) == (3, True)
