@@ -1,0 +1,281 @@
+"""Tests that no change of the sources or the mergers hides, duplicates or deletes an event."""
+
+import os
+import shutil
+import subprocess
+import time
+import urllib.request
+
+import pytest
+from programs import pause_processes, start_program, wait_until
+from test_stream_changes import SECOND_NS, SLICE_NS, DirectoryStream, daemon_host, stream
+
+__all__ = ["daemon_host", "stream"]
+
+COMPLETE = ["complete"] * 20
+
+
+def write_each_slice(stream: DirectoryStream, name: str, slice_count: int = 20) -> None:
+    times_ns = [stream.start_ns + index * SLICE_NS + 200_000_000 for index in range(slice_count)]
+    stream.write_file(name, times_ns)
+
+
+def restart_mergers(stream: DirectoryStream, sources: str) -> None:
+    """Waits until each merger has stored `sources`."""
+    for index in range(len(stream.merger_options)):
+        stream.kill_process(f"merger{index}")
+        (status_path := stream.directory / f"merger{index}/status").unlink()
+        stream.start_merger(index, sources)
+        wait_until(status_path.exists, "the status")
+
+
+def run_refused_merger(stream: DirectoryStream, sources: str, *arguments: str) -> str:
+    (stream.directory / "refused").write_text(sources)
+    result = stream.run_command("stream", "--sources=refused", *arguments)
+    assert result.returncode == 2, result.stderr
+    return result.stderr
+
+
+def start_merger_with_takeover(stream: DirectoryStream, sources: str) -> None:
+    (stream.directory / "sources0").write_text(sources)
+    stream.start_command(
+        *("merger0", "stream", "--sources=sources0", "--output-dir=merger0"),
+        *(*stream.merger_options, "--from", stream.start_ns, "--takeover-timeout=1s"),
+    )
+
+
+def start_bare_merger(stream: DirectoryStream, *arguments: object) -> None:
+    """Starts a single merger of source a, without --from."""
+    (stream.directory / "bare").write_text("a a\n")
+    stream.merger_options = ["--merger=merger0"]
+    stream.start_command("merger0", "stream", "--sources=bare", "--output-dir=merger0", *arguments)
+
+
+@pytest.mark.parametrize("has_to_step", [True, False])
+def test_replacement_of_a_lost_host_leaves_its_gap(
+    stream: DirectoryStream, has_to_step: bool
+) -> None:
+    write_each_slice(stream, "b/feed.stamps")
+    stream.start_publishers()
+    stream.start_mergers()
+    stream.wait_for_states(COMPLETE)
+    stream.kill_process("b")
+    shutil.rmtree(stream.directory / "b")
+    (stream.directory / "b").mkdir()
+    lost_ns = (time.time_ns() // SECOND_NS + 1) * SECOND_NS
+    options = [*stream.merger_options, "--from", lost_ns, "--to", lost_ns + SECOND_NS]
+    assert "lacks b" in stream.run_command("follow", *options, "--sealed").stderr
+    if has_to_step:
+        restart_mergers(stream, f"a a\nb b to={lost_ns + SECOND_NS}\n")
+    stream.start_command("b", "--runtime-dir", stream.runtime_directory, "publish", "b")
+    restart_mergers(stream, f"a a\nb b from={time.time_ns() + 5 * SECOND_NS}\n")
+    result = stream.run_command("follow", *options)
+    assert result.returncode == 1, result.stderr
+    assert "its events: b" in result.stderr
+
+
+def test_recomputed_slice_of_a_removed_host_has_a_gap(stream: DirectoryStream) -> None:
+    write_each_slice(stream, "b/feed.stamps", 2)
+    stream.start_publishers()
+    stream.start_mergers(f"a a\nb b to={stream.start_ns + SECOND_NS}\n")
+    stream.wait_for_states(COMPLETE)
+    restart_mergers(stream, "a a\n")
+    for name in ("merger0", "merger1"):
+        stream.kill_process(name)
+    shutil.rmtree(stream.directory / "merger0")
+    shutil.rmtree(stream.directory / "merger1/slices")
+    stream.start_mergers("a a\n")
+    stream.wait_for_states(["gap"] * 2 + ["complete"] * 18)
+
+
+def test_merger_with_an_empty_disk_merges_no_past_slice_until_a_peer_answers(
+    stream: DirectoryStream,
+) -> None:
+    stream.start_publishers()
+    (status_path := stream.directory / "merger1/status").mkdir(parents=True)  # It is unreadable.
+    start_merger_with_takeover(stream, "a a\n")
+    live_ns = time.time_ns() + 5 * SECOND_NS
+    options = ["--merger=merger0", "--from", live_ns, "--to", live_ns + SECOND_NS]
+    assert stream.run_command("follow", *options).returncode == 0
+    stored = [int(path.stem) for path in stream.directory.glob("merger0/slices/*/*.manifest")]
+    assert min(stored) * SLICE_NS > stream.start_ns + 15 * SECOND_NS
+    status_path.rmdir()
+    stream.wait_for_states(COMPLETE)
+
+
+def test_events_after_to_are_merged(stream: DirectoryStream) -> None:
+    stream.start_publishers()
+    stream.start_mergers(f"a a\nb b to={stream.start_ns + SECOND_NS}\n")
+    stream.wait_for_states(COMPLETE)
+    write_each_slice(stream, "b/feed.stamps")
+    stream.wait_for_output(stream.merge_files())
+
+
+def test_events_on_both_sides_of_a_to_are_uncertain(stream: DirectoryStream) -> None:
+    boundary_ns = stream.start_ns + SECOND_NS
+    stream.write_file("a/feed.stamps", [boundary_ns + 5000])
+    stream.write_file("b/feed.stamps", [boundary_ns - 5000])
+    stream.start_publishers()
+    stream.start_mergers(f"a a\nb b to={boundary_ns}\n")
+    assert stream.run_follow().stdout == stream.merge_files()
+
+
+def test_corrected_from_ends_the_gap_before_a_new_index(stream: DirectoryStream) -> None:
+    stream.start_publishers("a")
+    stream.start_mergers("a a\n")
+    stream.wait_for_states(COMPLETE)
+    stream.start_command("b", "--runtime-dir", stream.runtime_directory, "publish", "b")
+    restart_mergers(stream, "a a\nb b from=2020-01-01\n")
+    stream.wait_for_states(["gap"] * 20)
+    stream.start_merger(0, f"a a\nb b from={time.time_ns()}\n")
+    stream.wait_for_states(COMPLETE)
+    stream.kill_process("merger0")
+    options = ["--output-dir=merger0", *stream.merger_options]
+    assert "b has had from=TIME" in run_refused_merger(stream, "a a\nb b\n", *options)
+    shutil.rmtree(stream.directory / "merger0")
+    assert "c is new" in run_refused_merger(stream, "a a\nc c\n", *options)
+
+
+def test_list_of_a_dead_or_outdated_merger_does_not_keep_a_removed_host(
+    stream: DirectoryStream,
+) -> None:
+    stream.start_publishers("a")
+    stream.start_mergers()
+    stream.wait_for_states(["sealed"] * 20)
+    stream.kill_process("merger1")
+    start_merger_with_takeover(stream, f"a a\nb b to={stream.start_ns - SECOND_NS}\n")
+    stream.wait_for_states(COMPLETE)
+    stream.start_merger(0, "a a\n")
+    stream.start_merger(1)
+    end_ns = time.time_ns() + 2 * SECOND_NS
+    assert stream.run_command("follow", *stream.merger_options, "--to", end_ns).returncode == 0
+
+
+def test_late_event_whose_file_is_gone_gives_a_complete_slice_a_counted_gap(
+    stream: DirectoryStream,
+) -> None:
+    stream.start_publishers("a")
+    (stream.directory / "sources").write_text("a a\n")
+    stream.merger_options = ["--merger=merger0"]
+    arguments = ["--sources=sources", "--output-dir=merger0", "--metrics-listen=127.0.0.1:0"]
+    with start_program(
+        *("curlewctl", "stream", *arguments, "--from", stream.start_ns),
+        cwd=stream.directory,
+        stdout=subprocess.PIPE,
+    ) as merger:
+        assert merger.stdout
+        metrics_url = f"http://{merger.stdout.readline().split()[-1]}/metrics"
+        stream.wait_for_states(COMPLETE)
+        with pause_processes([merger.pid]):
+            write_each_slice(stream, "a/late.stamps", 1)
+            # Another merger shows that the file is listed.
+            probe = ["--sources=sources", "--output-dir=probe", "--from", stream.start_ns]
+            stream.start_command("probe", "stream", *probe)
+            options = ["--merger=probe", "--to", stream.start_ns + SLICE_NS]
+            wait_until(lambda: "late" in stream.run_command("follow", *options).stdout, "the event")
+            stream.kill_process("a")
+            (stream.directory / "a/late.stamps").rename(stream.directory / "archived")
+        stream.wait_for_states(["gap", *COMPLETE[1:]])
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        wait_until(
+            lambda: b'slices_total{state="gap"} 1\n' in opener.open(metrics_url).read(),
+            "the metric",
+        )
+        (stream.directory / "archived").rename(stream.directory / "a/late.stamps")
+        stream.wait_for_output(stream.merge_files())
+
+
+def test_file_whose_name_was_reused_leaves_a_gap(stream: DirectoryStream) -> None:
+    write_each_slice(stream, "a/feed.stamps", 1)
+    stream.start_publishers()
+    wait_until((stream.directory / "a/curlew-index/checkpoint").exists, "the index")
+    stream.start_mergers()
+    stream.wait_for_states(COMPLETE)
+    stream.kill_process("a")
+    stream.remove_mergers()
+    (stream.directory / "a/feed.stamps").unlink()
+    stream.write_file("a/feed.stamps", [time.time_ns()] * 100)
+    stream.start_mergers()
+    stream.wait_for_states(["gap", *COMPLETE[1:]])
+
+
+def test_location_of_another_source_duplicates_no_event(stream: DirectoryStream) -> None:
+    write_each_slice(stream, "b/feed.stamps")
+    (stream.directory / "alias").symlink_to("b")
+    stream.start_publishers()
+    stream.start_mergers()
+    expected = stream.merge_files()
+    stream.wait_for_output(expected)
+    restart_mergers(stream, "a alias\nb b\n")
+    live_ns = time.time_ns() + SECOND_NS
+    options = [*stream.merger_options, "--from", live_ns, "--to", live_ns + SECOND_NS]
+    assert "lacks a" in stream.run_command("follow", *options, "--sealed").stderr
+    restart_mergers(stream, "a a\nb b\n")
+    assert stream.run_command("follow", *options).returncode == 0
+    assert stream.run_follow().stdout == expected
+
+
+def test_copy_of_a_file_on_another_host_duplicates_no_event(stream: DirectoryStream) -> None:
+    write_each_slice(stream, "a/feed.stamps")
+    expected = stream.merge_files()
+    shutil.copy(stream.directory / "a/feed.stamps", stream.directory / "b")
+    stream.start_publishers()
+    stream.start_mergers()
+    stream.wait_for_states(COMPLETE)
+    event_ids = [line.split(",")[3] for line in stream.run_follow().stdout.splitlines()]
+    assert event_ids == [line.split(",")[3] for line in expected.splitlines()]
+
+
+def test_number_in_the_name_of_a_file_without_rotation_stays_in_its_source(
+    stream: DirectoryStream,
+) -> None:
+    write_each_slice(stream, "a/orders.20270110.stamps")
+    stream.start_publishers()
+    stream.start_mergers()
+    assert stream.run_follow().stdout.count(",a/orders.20270110.stamps,") == 20
+
+
+def test_removal_of_a_merger_with_the_only_copies_is_refused(stream: DirectoryStream) -> None:
+    stream.start_publishers()
+    stream.start_mergers("a a\nb b\n", "--copies=1")
+    stream.wait_for_states(COMPLETE)
+    stream.kill_process("merger0")
+    message = run_refused_merger(stream, "a a\nb b\n", "--output-dir=merger0")
+    assert "1 of 2 mergers were removed" in message
+
+
+def test_stream_without_its_settings_keeps_its_start_and_its_slices(
+    stream: DirectoryStream,
+) -> None:
+    stream.start_ns -= 1000 * SLICE_NS  # The retention deletes groups of 1,000 slices.
+    write_each_slice(stream, "a/feed.stamps")
+    expected = stream.merge_files()
+    stream.start_publishers("a")
+    start_bare_merger(stream, "--from", stream.start_ns, "--to", stream.start_ns + 10 * SECOND_NS)
+    assert stream.processes.pop("merger0").wait(60) == 0
+    for name in ("a/feed.stamps", "merger0/settings", "merger0/status"):
+        (stream.directory / name).unlink()
+    start_bare_merger(stream, "--retention=7d")
+    live_ns = time.time_ns() + 3 * SECOND_NS
+    options = ["--merger=merger0", "--from", live_ns, "--to", live_ns + SLICE_NS]
+    assert stream.run_command("follow", *options).returncode == 0
+    assert stream.run_follow().stdout == expected
+
+
+def test_retention_runs_although_the_first_write_fails(stream: DirectoryStream) -> None:
+    stream.start_ns -= 2000 * SLICE_NS
+    stream.start_publishers("a")
+    start_bare_merger(stream, "--from", stream.start_ns, "--to", stream.start_ns + SECOND_NS)
+    assert stream.processes.pop("merger0").wait(60) == 0
+    os.makedirs(stream.directory / "merger0/settings.next/blocked")
+    start_bare_merger(stream, "--retention=60s")
+    assert stream.processes.pop("merger0").wait(60) == 1
+    assert list(stream.directory.glob("merger0/slices/*/*")) == []
+
+
+def test_new_stream_starts_after_the_index_of_its_source(stream: DirectoryStream) -> None:
+    start_bare_merger(stream, "--slice-length=2s")
+    stream.start_command("a", "--runtime-dir", stream.runtime_directory, "publish", "a")
+    end_ns = time.time_ns() + 5 * SECOND_NS
+    result = stream.run_command("follow", "--merger=merger0", "--to", end_ns)
+    assert result.returncode == 0, result.stderr
