@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <ranges>
 
 #include "common/checksum.h"
 
@@ -29,6 +30,14 @@ stamp_format::DecodeStatus check_block(stamp_format::Bytes bytes,
                          header.payload_size};
   return compute_crc32(payload) == header.payload_checksum ? DecodeStatus::kOk
                                                            : DecodeStatus::kPayloadChecksumMismatch;
+}
+
+/// The file may have been renamed since the earlier listing.
+const ListedFile& find_current_file(const SourceListing& listing, const ListedFile& earlier) {
+  const auto range =
+      std::ranges::find(listing.ranges, earlier.get_id(),
+                        [](const ListedRange& other) { return other.file.get_id(); });
+  return range != listing.ranges.end() ? range->file : earlier;
 }
 
 bool is_unfinished(const NewBlocks& blocks) {
@@ -89,7 +98,6 @@ Result<> BlockBuffer::fetch_blocks(std::span<NewBlocks> blocks) {
         CURLEW_RETURN_IF_ERROR(add_piece(batch[index], *bytes, stays_in_memory, file_blocks));
       } else {
         file_blocks.error = bytes.error().message;
-        file_blocks.is_file_gone = bytes.error().kind == ErrorKind::kBadInput;
         file_blocks.has_timed_out = has_timed_out && bytes.error().kind == ErrorKind::kFailure;
       }
     }
@@ -97,35 +105,51 @@ Result<> BlockBuffer::fetch_blocks(std::span<NewBlocks> blocks) {
       storage_ = std::move(fetched.storage);
     }
   }
-  detect_replaced_files(blocks);
   return {};
 }
 
-void BlockBuffer::detect_replaced_files(std::span<NewBlocks> blocks) {
-  std::vector<NewBlocks*> failed_blocks;
+void BlockBuffer::detect_gone_files(std::span<NewBlocks> blocks, const StreamInterval& interval) {
+  const auto has_failed = [](const NewBlocks& file) {
+    return !file.error.empty() && !file.has_timed_out;
+  };
+  std::vector<std::size_t> source_indexes;
+  for (const NewBlocks& file : blocks) {
+    if (has_failed(file) &&
+        (source_indexes.empty() || source_indexes.back() != file.source_index)) {
+      source_indexes.push_back(file.source_index);
+    }
+  }
+  if (source_indexes.empty()) {
+    return;
+  }
+  const auto get_deadline = [this] { return std::chrono::steady_clock::now() + timeout_; };
+  const std::vector<Result<SourceListing>> listings =
+      sources_.list_sources(source_indexes, interval, Duration{}, get_deadline(), max_extension_);
+  std::vector<NewBlocks*> failed_files;
   std::deque<ListedRange> headers;
   std::vector<RangeRequest> requests;
-  for (NewBlocks& file : blocks) {
-    if (!file.error.empty() && !file.is_file_gone && !file.has_timed_out) {
-      failed_blocks.push_back(&file);
-      headers.push_back({file.ranges.front().file, 0, sizeof(stamp_format::FileHeader)});
+  for (NewBlocks& file : blocks | std::views::filter(has_failed)) {
+    const auto position = std::ranges::lower_bound(source_indexes, file.source_index);
+    if (const Result<SourceListing>& listing = listings[position - source_indexes.begin()]) {
+      failed_files.push_back(&file);
+      headers.push_back({find_current_file(*listing, file.ranges.front().file), 0,
+                         sizeof(stamp_format::FileHeader)});
       requests.push_back({file.source_index, &headers.back()});
     }
   }
-  if (requests.empty()) {
-    return;
-  }
-  const FetchedRanges fetched =
-      sources_.fetch_ranges(requests, requests.size() * sizeof(stamp_format::FileHeader),
-                            std::chrono::steady_clock::now() + timeout_, max_extension_);
+  const FetchedRanges fetched = sources_.fetch_ranges(
+      requests, requests.size() * sizeof(stamp_format::FileHeader), get_deadline(), max_extension_);
   for (std::size_t index = 0; index < requests.size(); ++index) {
     const ListedFile& listed = headers[index].file;
-    if (ListedFile current; fetched.results[index] &&
-                            decode_file_header(*fetched.results[index], current.header) ==
-                                stamp_format::DecodeStatus::kOk &&
-                            current.get_id() != listed.get_id()) {
-      failed_blocks[index]->error = listed.name + ": the file is gone, and another has its name";
-      failed_blocks[index]->is_file_gone = true;
+    const auto& bytes = fetched.results[index];
+    if (ListedFile current;
+        bytes ? decode_file_header(*bytes, current.header) == stamp_format::DecodeStatus::kOk &&
+                    current.get_id() != listed.get_id()
+              : bytes.error().kind == ErrorKind::kBadInput) {
+      failed_files[index]->error =
+          bytes ? listed.name + ": the file is gone, and another has its name"
+                : bytes.error().message;
+      failed_files[index]->is_file_gone = true;
     }
   }
 }

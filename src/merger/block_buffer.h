@@ -30,6 +30,10 @@ class BlockBuffer {
   /// Sets the results in `blocks`. Call it once. Fails only if the temporary file does.
   [[nodiscard]] Result<> fetch_blocks(std::span<NewBlocks> blocks);
 
+  /// Sets `is_file_gone` for the failed `blocks` whose name, after a new listing of `interval`, has
+  /// no file or another file's header. A source whose disk is unmounted has no listing either.
+  void detect_gone_files(std::span<NewBlocks> blocks, const StreamInterval& interval);
+
   /// Sets the ranges, the last header and the read function for element `index` of `blocks`.
   void describe_input(std::size_t index, SliceInput& input) const;
 
@@ -54,8 +58,6 @@ class BlockBuffer {
   };
 
   [[nodiscard]] std::deque<PieceRequest> select_batch(std::span<const NewBlocks> blocks) const;
-  /// A file whose blocks have failed is gone if its name now has another file's header.
-  void detect_replaced_files(std::span<NewBlocks> blocks);
   [[nodiscard]] Result<> add_piece(const PieceRequest& request, std::span<const std::byte> bytes,
                                    bool stays_in_memory, NewBlocks& blocks);
   [[nodiscard]] Result<> read_range(const File& file, std::uint64_t offset,

@@ -1,8 +1,11 @@
 """Tests that no change of the sources or the mergers hides, duplicates or deletes an event."""
 
+import functools
+import http.server
 import os
 import shutil
 import subprocess
+import threading
 import time
 import urllib.request
 
@@ -197,6 +200,31 @@ def test_file_whose_name_was_reused_leaves_a_gap(stream: DirectoryStream) -> Non
     stream.write_file("a/feed.stamps", [time.time_ns()] * 100)
     stream.start_mergers()
     stream.wait_for_states(["gap", *COMPLETE[1:]])
+
+
+def test_source_whose_disk_is_unmounted_after_its_listing_has_no_gap(
+    stream: DirectoryStream,
+) -> None:
+    is_unmounted = threading.Event()
+
+    class UnmountingHandler(http.server.SimpleHTTPRequestHandler):
+        def do_GET(self) -> None:  # noqa: N802
+            if self.path.endswith(".stamps"):
+                is_unmounted.set()
+            self.send_error(404) if is_unmounted.is_set() else super().do_GET()
+
+    write_each_slice(stream, "a/feed.stamps")
+    stream.start_publishers()
+    stream.start_mergers()
+    stream.wait_for_states(COMPLETE)
+    stream.remove_mergers()
+    handler = functools.partial(UnmountingHandler, directory=str(stream.directory / "a"))
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), handler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        stream.start_mergers(f"a http://127.0.0.1:{server.server_port}/\n")
+        assert [manifest["state"] for manifest in stream.read_manifests()] == ["sealed"] * 20
+        assert is_unmounted.is_set()
+        server.shutdown()
 
 
 def test_location_of_another_source_duplicates_no_event(stream: DirectoryStream) -> None:
