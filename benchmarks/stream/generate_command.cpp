@@ -65,7 +65,7 @@ class SimulatedHost {
   }
 
   void publish_files(std::int64_t watermark_ns) {
-    while (get_value(publisher_->update_listing(watermark_ns)).has_backlog) {
+    while (get_value(publisher_->update_listing(watermark_ns, {})).has_backlog) {
     }
   }
 

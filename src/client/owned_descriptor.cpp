@@ -127,6 +127,12 @@ OwnedDescriptor OwnedDescriptor::open_path(const std::filesystem::path& path, in
   return OwnedDescriptor(::open(path.c_str(), flags | O_CLOEXEC, 0666));
 }
 
+OwnedDescriptor OwnedDescriptor::open_at(int directory, const std::filesystem::path& name,
+                                         int flags) {
+  const StandardStreamReservation reservation;
+  return OwnedDescriptor(::openat(directory, name.c_str(), flags | O_CLOEXEC, 0666));
+}
+
 int OwnedDescriptor::get_number() const {
   // In this order, because a new owner claims its tag before it sets it.
   return !is_empty() && read_identity(entry_->number).matches_identity(identity_) &&

@@ -24,6 +24,9 @@ class OwnedDescriptor {
 
   /// As open(2) with O_CLOEXEC and the mode 0666.
   [[nodiscard]] static OwnedDescriptor open_path(const std::filesystem::path& path, int flags);
+  /// As open_path(), with `name` relative to the descriptor `directory`.
+  [[nodiscard]] static OwnedDescriptor open_at(int directory, const std::filesystem::path& name,
+                                               int flags);
 
   /// A stale descriptor is not empty.
   [[nodiscard]] bool is_empty() const { return entry_ == nullptr; }

@@ -19,7 +19,7 @@ constexpr std::string_view kCheckpointMagic =
     "\x89"
     "CURLEWP";
 constexpr std::uint32_t kIndexFormatVersion = 3;
-constexpr std::uint32_t kCheckpointFormatVersion = 1;
+constexpr std::uint32_t kCheckpointFormatVersion = 2;
 /// Keeps offsets, cell numbers and page numbers far from an overflow.
 constexpr std::int64_t kMaxIndexNumber = std::int64_t{1} << 56;
 
@@ -161,10 +161,17 @@ void visit_index_numbers(MaybeConst<StampIndex> auto& index, auto& visitor) {
           index.late_changes);
 }
 
-void visit_position_numbers(MaybeConst<WriterPosition> auto& position, auto& visitor) {
-  visitor(position.state, position.file_index, position.offset, position.range_offset,
-          position.counter_event_count, position.watermark_ns, position.max_time_ns,
-          position.is_in_gap, position.initial_time_ns);
+void visit_position_numbers(MaybeConst<WriterPosition> auto& position, std::uint32_t version,
+                            auto& visitor) {
+  visitor(position.state, position.file_index, position.offset, position.range_offset);
+  if (version == 1) {
+    std::uint64_t counter_event_count = 0;
+    visitor(counter_event_count);
+  } else {
+    visitor(position.file_watermark_ns, position.reindexed_end_ns);
+  }
+  visitor(position.watermark_ns, position.max_time_ns, position.is_in_gap,
+          position.placement.initial_time_ns);
 }
 
 }  // namespace
@@ -187,7 +194,8 @@ void visit_fields(MaybeConst<ListedLoss> auto& loss, auto& visitor) {
 }
 
 void visit_fields(MaybeConst<HostBoot> auto& boot, auto& visitor) {
-  visitor(boot.boot_key, boot.first_watermark_ns, boot.unclosed_watermark_ns);
+  visitor(boot.boot_key, boot.first_watermark_ns, boot.unclosed_watermark_ns,
+          boot.max_writer_watermark_ns);
 }
 
 Bytes encode_stamp_index(const StampIndex& index) {
@@ -250,22 +258,22 @@ Bytes encode_checkpoint(const IndexCheckpoint& checkpoint) {
                            encoder(checkpoint.index_id, checkpoint.writers.size());
                            for (const auto& [writer_id, position] : checkpoint.writers) {
                              encoder(writer_id);
-                             visit_position_numbers(position, encoder);
-                             encode_reference(position.reference, encoder);
+                             visit_position_numbers(position, kCheckpointFormatVersion, encoder);
+                             encode_reference(position.placement.reference, encoder);
                            }
                          });
 }
 
 Result<IndexCheckpoint> decode_checkpoint(ByteView bytes) {
   IndexCheckpoint checkpoint;
-  const auto decode_body = [&checkpoint](IndexDecoder& decoder, std::uint32_t /*version*/) {
+  const auto decode_body = [&checkpoint](IndexDecoder& decoder, std::uint32_t version) {
     decoder(checkpoint.index_id);
     decoder.decode_elements([&] {
       std::uint64_t writer_id = 0;
       decoder(writer_id);
       WriterPosition& position = checkpoint.writers[writer_id];
-      visit_position_numbers(position, decoder);
-      position.reference = decode_reference(decoder);
+      visit_position_numbers(position, version, decoder);
+      position.placement.reference = decode_reference(decoder);
     });
   };
   CURLEW_RETURN_IF_ERROR(

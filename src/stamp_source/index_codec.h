@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "stamp_format/writer_record.h"
 #include "stamp_source/stamp_index.h"
 
 namespace curlew {
@@ -21,14 +22,16 @@ struct WriterPosition {
   std::uint64_t offset = sizeof(stamp_format::FileHeader);  ///< Of the next block.
   /// The end of the last block with events, or of the last damage.
   std::uint64_t range_offset = sizeof(stamp_format::FileHeader);
-  std::uint64_t counter_event_count = 0;  ///< In this file, before `offset`.
   /// No later block is expected to be indexed before this time.
   std::int64_t watermark_ns = stamp_format::kNoTimeNs;
+  /// The writer's own last watermark in this file, which applies to the blocks from `offset` on.
+  std::int64_t file_watermark_ns = stamp_format::kNoTimeNs;
   std::int64_t max_time_ns = stamp_format::kNoTimeNs;
-  bool is_in_gap = false;  ///< Blocks are missing, and no later one has limited their times.
-  // As in ListedFile.
-  stamp_format::ReferencePoint reference;
-  std::int64_t initial_time_ns = stamp_format::kNoTimeNs;
+  /// The writer's files from before this time may have been indexed, merged and deleted. It is
+  /// kNoTimeNs once the position has passed it.
+  std::int64_t reindexed_end_ns = stamp_format::kNoTimeNs;
+  bool is_in_gap = false;  ///< Only from a checkpoint of version 1: the gap is not yet listed.
+  stamp_format::Placement placement;  ///< Its checksum is 0.
 
   bool operator==(const WriterPosition&) const = default;
 };

@@ -5,12 +5,15 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
+
 #include "common/text.h"
 
 namespace curlew {
 namespace {
 
 constexpr const char* kCheckpointName = "checkpoint";
+constexpr const char* kNextListingName = "listing.next";
 
 struct IndexFileTimes {
   timespec modification_time;
@@ -48,6 +51,7 @@ Result<IndexStore> IndexStore::open(const std::filesystem::path& stamp_directory
                ? make_input_error("{}: another publisher is running", stamp_directory.string())
                : make_errno_failure("{}: cannot lock the directory", directory.string());
   }
+  CURLEW_RETURN_IF_ERROR(sync_directory(stamp_directory));
   return IndexStore(directory, std::move(lock));
 }
 
@@ -70,17 +74,28 @@ Result<std::optional<IndexCheckpoint>> IndexStore::load_checkpoint() {
   return load_file<IndexCheckpoint>(kCheckpointName, decode_checkpoint);
 }
 
+Result<std::optional<StampIndex>> IndexStore::load_listing() {
+  CURLEW_ASSIGN_OR_RETURN(auto listing, load_index(kListingName));
+  CURLEW_ASSIGN_OR_RETURN(auto next, load_index(kNextListingName));
+  const bool is_next_newer =
+      next && (!listing || listing->version.index_id != next->version.index_id ||
+               listing->sequence_number < next->sequence_number);
+  return is_next_newer ? std::move(next) : std::move(listing);
+}
+
 bool IndexStore::is_listing_copied() const {
-  const std::optional<IndexFileTimes> times = read_file_times(directory_ / kListingName);
-  return times && (times->modification_time.tv_sec != times->expected_modification_time.tv_sec ||
-                   times->modification_time.tv_nsec != times->expected_modification_time.tv_nsec);
+  return std::ranges::any_of(std::array{kListingName, kNextListingName}, [this](const char* name) {
+    const std::optional<IndexFileTimes> times = read_file_times(directory_ / name);
+    return times && (times->modification_time.tv_sec != times->expected_modification_time.tv_sec ||
+                     times->modification_time.tv_nsec != times->expected_modification_time.tv_nsec);
+  });
 }
 
 Result<> IndexStore::replace_file(const std::string& name, ByteView contents) {
   const std::string temporary_name = "temporary";
   CURLEW_RETURN_IF_ERROR(files_->write_file(temporary_name, contents));
   const std::filesystem::path path = directory_ / temporary_name;
-  if (const auto times = name == kListingName ? read_file_times(path) : std::nullopt) {
+  if (const auto times = name == kNextListingName ? read_file_times(path) : std::nullopt) {
     const std::array new_times{timespec{0, UTIME_OMIT}, times->expected_modification_time};
     if (::utimensat(AT_FDCWD, path.c_str(), new_times.data(), 0) != 0) {
       return make_errno_failure("{}: cannot set the modification time", path.string());
@@ -89,6 +104,11 @@ Result<> IndexStore::replace_file(const std::string& name, ByteView contents) {
   CURLEW_RETURN_IF_ERROR(files_->sync_file(temporary_name));
   CURLEW_RETURN_IF_ERROR(files_->rename_file(temporary_name, name));
   return files_->sync_directory();
+}
+
+Result<> IndexStore::save_listing(const StampIndex& listing) {
+  CURLEW_RETURN_IF_ERROR(save_index(kNextListingName, listing));
+  return files_->rename_file(kNextListingName, kListingName);
 }
 
 Result<> IndexStore::save_index(const std::string& name, const StampIndex& index) {

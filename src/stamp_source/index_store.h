@@ -17,11 +17,15 @@ class IndexStore {
   /// These return std::nullopt if the file is missing or damaged.
   [[nodiscard]] Result<std::optional<StampIndex>> load_index(const std::string& name);
   [[nodiscard]] Result<std::optional<IndexCheckpoint>> load_checkpoint();
+  /// Returns the newest listing that may have been visible. A power loss can undo its last rename.
+  [[nodiscard]] Result<std::optional<StampIndex>> load_listing();
 
-  /// Returns whether the listing is not the file that save_index() wrote, but a copy of one. It
+  /// Returns whether the listing is not the file that save_listing() wrote, but a copy of one. It
   /// cannot tell on a file system without birth times.
   [[nodiscard]] bool is_listing_copied() const;
 
+  /// The listing is durable, under another name, before it is visible.
+  [[nodiscard]] Result<> save_listing(const StampIndex& listing);
   [[nodiscard]] Result<> save_index(const std::string& name, const StampIndex& index);
   [[nodiscard]] Result<> save_checkpoint(const IndexCheckpoint& checkpoint);
 

@@ -7,7 +7,9 @@
 #include <limits>
 #include <random>
 
+#include "stamp_source/counter_placement.h"
 #include "stamp_source/index_store.h"
+#include "stamp_source/loss_repair.h"
 #include "stamp_source/writer_follower.h"
 
 namespace curlew {
@@ -30,7 +32,7 @@ class DirectoryPublisher final : public StampPublisher {
       : directory_(directory), store_(std::move(store)) {}
 
   Result<> load_state(const PublisherOptions& options) {
-    CURLEW_ASSIGN_OR_RETURN(std::optional<StampIndex> listing, store_.load_index(kListingName));
+    CURLEW_ASSIGN_OR_RETURN(std::optional<StampIndex> listing, store_.load_listing());
     CURLEW_ASSIGN_OR_RETURN(const auto checkpoint, store_.load_checkpoint());
     if (listing && store_.is_listing_copied()) {
       start_warnings_.emplace_back(
@@ -38,14 +40,25 @@ class DirectoryPublisher final : public StampPublisher {
       listing.reset();
     }
     watermark_delay_ns_ = options.watermark_delay_ns;
+    boot_key_ = options.boot_key;
     if (listing) {
       index_ = published_ = std::move(*listing);
+      // Its sync may have failed, and a second one would not write it again.
+      CURLEW_RETURN_IF_ERROR(store_.save_listing(index_));
     } else {
       std::random_device device;
       index_.version.index_id = std::uniform_int_distribution<std::uint64_t>(1)(device);
       index_.add_gap({stamp_format::kNoTimeNs, options.start_ns});
     }
-    if (checkpoint && checkpoint->index_id == index_.version.index_id) {
+    // Release 0.6.0 kept the placements only here.
+    for (const auto& [writer_id, position] : checkpoint.value_or(IndexCheckpoint{}).writers) {
+      if (position.placement.has_value()) {
+        CURLEW_RETURN_IF_ERROR(
+            store_placement(directory_.get_path(), writer_id, position.placement));
+      }
+    }
+    is_reindexing_ = !checkpoint || checkpoint->index_id != index_.version.index_id;
+    if (!is_reindexing_) {
       checkpoint_ = *checkpoint;
       for (const auto& [writer_id, position] : checkpoint->writers) {
         followers_.try_emplace(writer_id, writer_id, position);
@@ -55,32 +68,42 @@ class DirectoryPublisher final : public StampPublisher {
     return {};
   }
 
-  Result<PublicationReport> update_listing(std::int64_t host_watermark_ns) override {
+  Result<PublicationReport> update_listing(
+      std::int64_t host_watermark_ns, const stamp_format::ReferencePoint& host_reference) override {
     IndexUpdate update{.index = index_,
                        .directory = directory_,
+                       .boot_key = boot_key_,
+                       .host_reference = host_reference,
                        .host_watermark_ns = host_watermark_ns,
+                       .present_ns = add_time_offset(index_.max_time_ns, kLossMarginNs),
                        .max_watermark_ns = std::numeric_limits<std::int64_t>::max(),
                        .remaining_entry_count = kMaxListedEntryCount,
                        .warnings = std::exchange(start_warnings_, {})};
     if (host_watermark_ns != stamp_format::kNoTimeNs) {
+      update.present_ns = add_time_offset(host_watermark_ns, watermark_delay_ns_ + kLossMarginNs);
       update.max_watermark_ns =
           add_time_offset(host_watermark_ns, watermark_delay_ns_ + kMaxWatermarkLeadNs);
       retract_future_watermark(update);
     }
+    index_.add_boot(boot_key_, host_watermark_ns);
     update_run(host_watermark_ns);
     CURLEW_RETURN_IF_ERROR(move_entries_to_pages(update));
     CURLEW_RETURN_IF_ERROR(directory_.scan_files());
     std::vector<std::uint64_t> removed_writers;
     const std::int64_t watermark_ns = follow_writers(update, removed_writers);
+    if (repair_.is_running() || update_count_ % kPruningInterval == 0) {
+      repair_.repair_losses(update);
+    }
     for (auto& [id, indexed] : index_.files) {
       indexed.normalize_entries();
     }
+    update_file_names(update, index_);
+    CURLEW_ASSIGN_OR_RETURN(const auto unused_page, examine_next_page(update));
     record_late_changes(std::move(update.late_intervals));
     index_.watermark_ns = std::max(index_.watermark_ns, round_watermark(watermark_ns));
-    CURLEW_ASSIGN_OR_RETURN(const auto unused_page, prune_next_page());
     if (index_ != published_) {
       ++index_.sequence_number;
-      CURLEW_RETURN_IF_ERROR(store_.save_index(kListingName, index_));
+      CURLEW_RETURN_IF_ERROR(store_.save_listing(index_));
       published_ = index_;
     }
     if (unused_page) {
@@ -131,20 +154,33 @@ class DirectoryPublisher final : public StampPublisher {
     // With the published watermark, overlapping new writers would hold it forever.
     const WriterPosition position{.watermark_ns =
                                       std::max(index_.watermark_ns, new_writer_watermark_ns_)};
-    for (const auto& [id, file] : directory_.get_files()) {
-      followers_.try_emplace(id.writer_id, id.writer_id, position);
-    }
-    // An unreadable file may be of a registered writer, or of one that is older than this update.
-    if (directory_.get_problems().empty()) {
-      for (const std::uint64_t writer_id : directory_.get_registered_writers()) {
-        followers_.try_emplace(writer_id, writer_id, position);
+    const auto add_follower = [&](std::uint64_t writer_id) {
+      // A registration is removed only with the writer's position.
+      const bool is_new =
+          !is_reindexing_ && directory_.get_registered_writers().contains(writer_id);
+      WriterPosition start = position;
+      if (!is_new) {
+        start.reindexed_end_ns = index_.watermark_ns != stamp_format::kNoTimeNs
+                                     ? index_.watermark_ns
+                                     : host_watermark_ns;
       }
+      followers_.try_emplace(writer_id, writer_id, start);
+    };
+    for (const auto& [id, file] : directory_.get_files()) {
+      if (!followers_.contains(id.writer_id)) {
+        add_follower(id.writer_id);
+      }
+    }
+    std::ranges::for_each(directory_.get_registered_writers(), add_follower);
+    is_reindexing_ = false;
+    // An unreadable file may be of a writer that is older than this update.
+    if (directory_.get_problems().empty()) {
       new_writer_watermark_ns_ = std::max(new_writer_watermark_ns_, host_watermark_ns);
     }
   }
 
   /// Returns the lowest watermark among the host and its writers. `removed_writers` gets those that
-  /// have ended and have no file.
+  /// have ended, and have neither a file nor a loss that one could end.
   std::int64_t follow_writers(IndexUpdate& update, std::vector<std::uint64_t>& removed_writers) {
     std::int64_t watermark_ns = update.host_watermark_ns;
     const auto hold_watermark = [&](const std::string& cause) {
@@ -165,13 +201,39 @@ class DirectoryPublisher final : public StampPublisher {
       if (const Result<bool> has_ended = follower.index_new_blocks(update); !has_ended) {
         hold_watermark(fmt::format("writer {:016x}: {}", writer_id, has_ended.error().message));
       } else if (!*has_ended) {
-        watermark_ns = std::min(watermark_ns, follower.get_position().watermark_ns);
-      } else if (const auto file = directory_.get_files().lower_bound({writer_id, 0});
-                 file == directory_.get_files().end() || file->first.writer_id != writer_id) {
+        const std::int64_t writer_ns = follower.get_position().watermark_ns;
+        watermark_ns = std::min(watermark_ns, writer_ns);
+        std::int64_t& max_ns = index_.boots.back().max_writer_watermark_ns;
+        max_ns = std::max(max_ns > update.max_watermark_ns ? writer_ns : max_ns,
+                          round_watermark(writer_ns));
+      } else if (directory_.find_file_from({writer_id, 0}) == nullptr &&
+                 !has_repairable_loss(writer_id)) {
         removed_writers.push_back(writer_id);
       }
     }
     return watermark_ns;
+  }
+
+  [[nodiscard]] bool has_repairable_loss(std::uint64_t writer_id) const {
+    return std::ranges::any_of(index_.losses, [writer_id](const ListedLoss& loss) {
+      return loss.file_id.writer_id == writer_id && loss.begin_offset != 0;
+    });
+  }
+
+  /// Gives the renamed files of the listing or a page their new names. Returns whether it has any.
+  bool update_file_names(IndexUpdate& update, StampIndex& index) const {
+    bool has_changed = false;
+    for (auto& [id, indexed] : index.files) {
+      if (const auto listed = directory_.get_files().find(id);
+          listed != directory_.get_files().end() &&
+          is_renamed(indexed.file.name, listed->second.name)) {
+        indexed.file.name = listed->second.name;
+        update.add_if_late(get_cell_interval(indexed.entries.front().cell_number,
+                                             indexed.entries.back().cell_number));
+        has_changed = true;
+      }
+    }
+    return has_changed;
   }
 
   void record_late_changes(std::vector<StreamInterval> intervals) {
@@ -253,9 +315,9 @@ class DirectoryPublisher final : public StampPublisher {
     return get_cell_interval(page_number * kPageCellCount, (page_number + 1) * kPageCellCount - 1);
   }
 
-  /// Examines one old page after another. Replaces one whose files are all gone by a gap, and
-  /// returns its number.
-  Result<std::optional<std::int64_t>> prune_next_page() {
+  /// Examines one page after another. Updates its files' names, or replaces an old one whose files
+  /// are all gone by a gap, and returns its number.
+  Result<std::optional<std::int64_t>> examine_next_page(IndexUpdate& update) {
     // An unreadable file is not known to be gone.
     if (update_count_ % kPruningInterval != 0 || !directory_.get_problems().empty()) {
       return std::nullopt;
@@ -264,13 +326,25 @@ class DirectoryPublisher final : public StampPublisher {
         index_.find_pages({pruning_time_ns_, index_.watermark_ns}, 1);
     pruning_time_ns_ =
         numbers.empty() ? stamp_format::kNoTimeNs : get_page_interval(numbers[0]).end_ns;
-    if (numbers.empty() || pruning_time_ns_ > std::min(index_.watermark_ns, index_.paged_end_ns)) {
+    if (numbers.empty()) {
       return std::nullopt;
     }
-    CURLEW_ASSIGN_OR_RETURN(const auto page, store_.load_index(format_page_name(numbers[0])));
-    if (page && std::ranges::any_of(page->files, [this](const auto& entry) {
-          return directory_.get_files().contains(entry.first);
-        })) {
+    const std::string name = format_page_name(numbers[0]);
+    CURLEW_ASSIGN_OR_RETURN(auto page, store_.load_index(name));
+    if (page && update_file_names(update, *page)) {
+      CURLEW_RETURN_IF_ERROR(store_.save_index(name, *page));
+    }
+    // A gap in the place of the page would outlast the repair of a loss.
+    const auto awaits_repair = [interval = get_page_interval(numbers[0])](const ListedLoss& loss) {
+      return loss.begin_offset != 0 &&
+             interval.overlaps({add_time_offset(loss.interval.begin_ns, -kLossMarginNs),
+                                add_time_offset(loss.interval.end_ns, kLossMarginNs)});
+    };
+    if (pruning_time_ns_ > std::min(index_.watermark_ns, index_.paged_end_ns) ||
+        (page && std::ranges::any_of(index_.losses, awaits_repair)) ||
+        (page && std::ranges::any_of(page->files, [this](const auto& entry) {
+           return directory_.get_files().contains(entry.first);
+         }))) {
       return std::nullopt;
     }
     index_.remove_page(numbers[0]);
@@ -315,7 +389,10 @@ class DirectoryPublisher final : public StampPublisher {
   StampIndex published_;
   IndexCheckpoint checkpoint_;
   std::map<std::uint64_t, WriterFollower> followers_;
+  LossRepair repair_;
   std::vector<std::string> start_warnings_;
+  bool is_reindexing_ = false;  ///< The writers' positions are lost, and no scan has followed.
+  std::uint64_t boot_key_ = 0;
   std::int64_t watermark_delay_ns_ = 0;
   /// The host's watermark before the last scan that found every writer.
   std::int64_t new_writer_watermark_ns_ = stamp_format::kNoTimeNs;

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "common/result.h"
-#include "stamp_source/source_listing.h"
+#include "stamp_source/stamp_directory.h"
 
 namespace curlew {
 
@@ -15,6 +15,7 @@ struct PublisherOptions {
   /// are a gap.
   std::int64_t start_ns = stamp_format::kNoTimeNs;
   std::int64_t watermark_delay_ns = 0;  ///< By which the host's watermark precedes its estimate.
+  std::uint64_t boot_key = read_boot_key();
 };
 
 struct PublicationReport {
@@ -33,10 +34,11 @@ class StampPublisher {
   virtual ~StampPublisher() = default;
 
   /// Publishes the blocks that have become durable. No writer that is created after the call begins
-  /// is expected to have an event before `host_watermark_ns`, which may be kNoTimeNs. After an
-  /// error, open the publisher again.
+  /// is expected to have an event before `host_watermark_ns`, which may be kNoTimeNs.
+  /// `host_reference` dates the counter events of this boot that no writer has an estimate for;
+  /// they wait until it has a value. After an error, open the publisher again.
   [[nodiscard]] virtual Result<PublicationReport> update_listing(
-      std::int64_t host_watermark_ns) = 0;
+      std::int64_t host_watermark_ns, const stamp_format::ReferencePoint& host_reference) = 0;
 };
 
 }  // namespace curlew

@@ -76,7 +76,7 @@ struct ListedLoss {
   /// Is past the end of any file.
   static constexpr std::uint64_t kUnknownOffset = std::uint64_t{1} << 55;
 
-  StampFileId file_id;  ///< Zero for the union of the oldest losses.
+  StampFileId file_id;  ///< Zero for a union of losses, which keeps the list short.
   /// The loss ends if the file returns with these bytes. It is 0 if no file has the events, as
   /// after a refusal, and `end_offset` is then kUnknownOffset.
   std::uint64_t begin_offset = 0;
@@ -94,6 +94,9 @@ struct HostBoot {
   /// The highest last watermark among the writers that an earlier boot's end left unclosed. Until
   /// such a writer counts here, it holds the listing's watermark.
   std::int64_t unclosed_watermark_ns = stamp_format::kNoTimeNs;
+  /// The highest watermark of a running writer in this boot, rounded down to an interval of the
+  /// index. One slow writer holds the listing's watermark, but not this one.
+  std::int64_t max_writer_watermark_ns = stamp_format::kNoTimeNs;
 
   bool operator==(const HostBoot&) const = default;
 };

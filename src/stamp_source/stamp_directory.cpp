@@ -6,7 +6,9 @@
 
 #include <algorithm>
 
+#include "client/counter_source.h"
 #include "stamp_format/file_name.h"
+#include "stamp_source/registration_reader.h"
 #include "stamp_source/stamp_index.h"
 
 namespace curlew {
@@ -83,6 +85,31 @@ Result<std::size_t> read_at_offset(const FileDescriptor& file, std::uint64_t off
   return size;
 }
 
+Result<std::uint64_t> read_file_size(const FileDescriptor& file) {
+  struct stat status {};
+  if (::fstat(file.get(), &status) != 0) {
+    return make_errno_failure("cannot read the file's size");
+  }
+  return status.st_size;
+}
+
+bool has_writer_lock(const FileDescriptor& file) {
+  struct flock range {};
+  range.l_type = F_RDLCK;
+  range.l_start = kWriterLockOffset;
+  range.l_len = 1;
+  return ::fcntl(file.get(), F_OFD_GETLK, &range) != 0 || range.l_type != F_UNLCK;
+}
+
+std::uint64_t read_boot_key() {
+  return stamp_format::compute_boot_key(read_kernel_boot_id().value_or(BootId{}));
+}
+
+bool is_renamed(const std::string& name, const std::string& other_name) {
+  return name != other_name &&
+         list_possible_names(name, true).back() != list_possible_names(other_name, true).back();
+}
+
 std::vector<std::string> list_possible_names(const std::string& name, bool is_recent) {
   constexpr std::string_view kOpenEnding = ".open.stamps";
   if (!name.ends_with(kOpenEnding)) {
@@ -102,22 +129,6 @@ Result<std::optional<LocalStampFile>> LocalStampFile::open(const std::filesystem
   return LocalStampFile(directory, {opened.name, file.header}, std::move(opened.descriptor));
 }
 
-bool LocalStampFile::is_writer_alive() const {
-  struct flock range {};
-  range.l_type = F_RDLCK;
-  range.l_start = kWriterLockOffset;
-  range.l_len = 1;
-  return ::fcntl(descriptor_.get(), F_OFD_GETLK, &range) != 0 || range.l_type != F_UNLCK;
-}
-
-Result<std::uint64_t> LocalStampFile::read_size() const {
-  struct stat status {};
-  if (::fstat(descriptor_.get(), &status) != 0) {
-    return make_errno_failure("cannot read the file's size");
-  }
-  return status.st_size;
-}
-
 Result<> LocalStampFile::sync_file() const {
   CURLEW_RETURN_IF_ERROR(sync_descriptor(descriptor_, file_.name));
   return sync_directory(directory_);
@@ -128,6 +139,21 @@ Result<stamp_format::Bytes> LocalStampFile::read_bytes(std::uint64_t offset, std
   CURLEW_ASSIGN_OR_RETURN(size,
                           read_at_offset(descriptor_, offset, std::span(buffer_).first(size)));
   return std::span(buffer_).first(size);
+}
+
+Result<std::optional<LocalStampFile::ValidBlock>> LocalStampFile::read_block(std::uint64_t offset) {
+  LocatedBlock block{offset};
+  CURLEW_ASSIGN_OR_RETURN(auto bytes, read_bytes(offset, sizeof block.header));
+  if (decode_block_header(bytes, file_.header, offset, block.header) != DecodeStatus::kOk) {
+    return std::nullopt;
+  }
+  CURLEW_ASSIGN_OR_RETURN(bytes,
+                          read_bytes(offset + sizeof block.header, block.header.payload_size));
+  if (bytes.size() != block.header.payload_size ||
+      stamp_format::compute_checksum(bytes) != block.header.payload_checksum) {
+    return std::nullopt;
+  }
+  return ValidBlock{block, bytes};
 }
 
 Result<std::optional<LocatedBlock>> LocalStampFile::search_blocks(std::uint64_t file_size,
@@ -147,6 +173,24 @@ Result<std::optional<LocatedBlock>> LocalStampFile::find_next_block(std::uint64_
                                                                     std::uint64_t file_size) {
   return search_blocks(file_size,
                        [offset](const auto& search) { return search.find_next_block(offset); });
+}
+
+Result<std::optional<std::int64_t>> LocalStampFile::find_next_event_time(
+    const stamp_format::FileTotals& totals) {
+  const auto count_estimates = [](const stamp_format::FileTotals& other) {
+    return other.event_count - other.counter_event_count;
+  };
+  CURLEW_ASSIGN_OR_RETURN(const std::uint64_t size, read_size());
+  CURLEW_ASSIGN_OR_RETURN(
+      const auto next, search_blocks(size, [&](const auto& search) {
+        const auto previous = search.bisect_blocks([&](const LocatedBlock& block) {
+          return count_estimates(block.header.totals) <= count_estimates(totals);
+        });
+        return search.find_next_block(previous ? previous->get_end_offset() : 0);
+      }));
+  return next && count_estimates(next->header.totals) > count_estimates(totals)
+             ? std::optional(next->header.totals.max_time_ns)
+             : std::nullopt;
 }
 
 Result<std::optional<LocatedBlock>> LocalStampFile::find_last_block(std::uint64_t offset,
@@ -169,6 +213,38 @@ Result<std::optional<LocatedBlock>> LocalStampFile::find_last_block(std::uint64_
   return last;
 }
 
+const ListedFile* StampDirectory::find_file_from(const StampFileId& id) const {
+  const auto entry = files_.lower_bound(id);
+  return entry != files_.end() && entry->first.writer_id == id.writer_id ? &entry->second : nullptr;
+}
+
+Result<stamp_format::FileEvidence> StampDirectory::read_evidence(LocalStampFile& file,
+                                                                 std::uint64_t boot_key) const {
+  const ListedFile& listed = file.get_file();
+  const FileHeader& header = listed.header;
+  stamp_format::FileEvidence evidence;
+  CURLEW_ASSIGN_OR_RETURN(const auto registration,
+                          RegistrationReader::open(path_, header.writer_id));
+  CURLEW_ASSIGN_OR_RETURN(evidence.record, registration.read_record(header.file_index));
+  evidence.is_of_current_boot =
+      registration.is_locked() ||
+      is_same_boot(stamp_format::compute_boot_key(header.boot_id), boot_key);
+  CURLEW_ASSIGN_OR_RETURN(const std::uint64_t size, file.read_size());
+  CURLEW_ASSIGN_OR_RETURN(evidence.last_block, file.find_last_block(sizeof header, size));
+  const LocatedBlock tail{evidence.last_block ? evidence.last_block->get_end_offset()
+                                              : sizeof header};
+  CURLEW_ASSIGN_OR_RETURN(const auto bytes, file.read_bytes(tail.offset, sizeof tail.header));
+  stamp_format::BlockHeader tail_header;
+  const DecodeStatus status = decode_block_header(bytes, header, tail.offset, tail_header);
+  const bool is_tail_damaged = status != DecodeStatus::kOk && status != DecodeStatus::kTruncated;
+  const bool has_successor = find_file_from({header.writer_id, header.file_index + 1}) != nullptr;
+  const std::optional<RotatedFileName> name = parse_rotated_path(listed.name);
+  evidence.requires_last_block =
+      (name && !name->is_open && name->file_number == header.file_number) ||
+      (evidence.is_of_current_boot && (has_successor || is_tail_damaged));
+  return evidence;
+}
+
 Result<std::set<std::string>> StampDirectory::list_names() {
   std::set<std::string> names;
   std::error_code error;
@@ -177,7 +253,8 @@ Result<std::set<std::string>> StampDirectory::list_names() {
   for (int pass = 0, pass_count = 2; pass < pass_count && !error; ++pass) {
     for (std::filesystem::directory_iterator entry(path_, error), end; !error && entry != end;
          entry.increment(error)) {
-      if (std::string name = entry->path().filename(); is_published_name(name)) {
+      if (std::string name = entry->path().filename();
+          is_published_name(name) || is_hidden_stamp_name(name)) {
         names.insert(std::move(name));
       } else if (std::uint64_t writer_id = 0; pass == 0 && name.starts_with(kRegistrationPrefix)) {
         std::from_chars(name.data() + kRegistrationPrefix.size(), name.data() + name.size(),
@@ -242,8 +319,15 @@ void StampDirectory::add_file(const std::string& name,
   ListedFile file{name};
   if (const auto entry = known.find(name); entry != known.end()) {
     file.header = entry->second;
+  } else if (is_hidden_stamp_name(name)) {
+    if (const auto hidden = open_stamp_file(path_, name); hidden && hidden->header) {
+      problems_.push_back(fmt::format("{:?}: a stamp file's name must not start with a dot", name));
+    } else if (hidden) {
+      is_scan_final_ = false;
+    }
+    return;
   } else if (!is_stamp_file_name(name)) {
-    problems_.emplace_back("a file's name has a backslash or a control character");
+    problems_.push_back(fmt::format("{:?}: the name has a backslash or a control character", name));
     return;
   } else if (const auto opened = open_stamp_file(path_, name); !opened) {
     problems_.push_back(fmt::format("{}: {}", name, opened.error().message));
@@ -254,15 +338,15 @@ void StampDirectory::add_file(const std::string& name,
   } else {
     file = {opened->name, *opened->header};
   }
-  const auto read_size = [this](const ListedFile& other) {
-    std::error_code error;
-    const std::uintmax_t size = std::filesystem::file_size(path_ / other.name, error);
-    return error ? 0 : size;
+  // A copy is shorter than a growing original, or else younger. A previous name has no file.
+  const auto read_rank = [this](const ListedFile& other) {
+    struct statx status {};
+    ::statx(AT_FDCWD, (path_ / other.name).c_str(), 0, STATX_SIZE | STATX_BTIME, &status);
+    return std::tuple(status.stx_size, -status.stx_btime.tv_sec, ~status.stx_btime.tv_nsec);
   };
-  // A copy of a growing file is shorter than the original, and a previous name has no file.
   if (const auto [entry, is_new] = files_.emplace(file.get_id(), file); !is_new) {
     is_scan_final_ = false;
-    entry->second = read_size(file) > read_size(entry->second) ? file : entry->second;
+    entry->second = read_rank(file) > read_rank(entry->second) ? file : entry->second;
   }
 }
 

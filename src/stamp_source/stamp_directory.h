@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "platform/file_descriptor.h"
-#include "stamp_format/block_search.h"
+#include "stamp_format/writer_record.h"
 #include "stamp_source/source_listing.h"
 
 namespace curlew {
@@ -22,6 +22,20 @@ namespace curlew {
 [[nodiscard]] Result<std::size_t> read_at_offset(const FileDescriptor& file, std::uint64_t offset,
                                                  std::span<std::byte> destination);
 
+[[nodiscard]] Result<std::uint64_t> read_file_size(const FileDescriptor& file);
+
+/// Returns whether a writer holds the lock of a stamp file or a registration.
+[[nodiscard]] bool has_writer_lock(const FileDescriptor& file);
+
+/// Returns the key of this host's current boot, or 0 if it is unknown.
+[[nodiscard]] std::uint64_t read_boot_key();
+[[nodiscard]] inline bool is_same_boot(std::uint64_t left_key, std::uint64_t right_key) {
+  return left_key == right_key && left_key != 0;
+}
+
+/// Returns whether the names differ in more than ".open".
+[[nodiscard]] bool is_renamed(const std::string& name, const std::string& other_name);
+
 /// Returns the names that a file which was seen as `name` can have now, in the order to try them.
 /// `is_recent` means that it is probably still open.
 [[nodiscard]] std::vector<std::string> list_possible_names(const std::string& name, bool is_recent);
@@ -29,17 +43,27 @@ namespace curlew {
 /// A stamp file on this host, which may be growing.
 class LocalStampFile {
  public:
+  struct ValidBlock {
+    stamp_format::LocatedBlock block;
+    stamp_format::Bytes payload;  ///< Valid until the file's next read.
+  };
+
   /// Returns std::nullopt if no file with `file.header` has the name, or its final one.
   [[nodiscard]] static Result<std::optional<LocalStampFile>> open(
       const std::filesystem::path& directory, const ListedFile& file);
 
   /// Returns whether the writer holds its lock. A file without the lock has its final size.
-  [[nodiscard]] bool is_writer_alive() const;
-  [[nodiscard]] Result<std::uint64_t> read_size() const;
+  [[nodiscard]] bool is_writer_alive() const { return has_writer_lock(descriptor_); }
+  [[nodiscard]] Result<std::uint64_t> read_size() const { return read_file_size(descriptor_); }
   [[nodiscard]] Result<> sync_file() const;
 
   /// Returns fewer bytes at the end of the file. They are valid until the next call.
   [[nodiscard]] Result<stamp_format::Bytes> read_bytes(std::uint64_t offset, std::size_t size);
+  /// Returns std::nullopt unless a whole block with matching checksums starts at `offset`.
+  [[nodiscard]] Result<std::optional<ValidBlock>> read_block(std::uint64_t offset);
+  /// Returns an upper limit of the time of the first event with an estimate beyond `totals`.
+  [[nodiscard]] Result<std::optional<std::int64_t>> find_next_event_time(
+      const stamp_format::FileTotals& totals);
   /// Returns the first valid block header from `offset` on.
   [[nodiscard]] Result<std::optional<stamp_format::LocatedBlock>> find_next_block(
       std::uint64_t offset, std::uint64_t file_size);
@@ -75,13 +99,19 @@ class StampDirectory {
 
   [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
   [[nodiscard]] const std::map<StampFileId, ListedFile>& get_files() const { return files_; }
+  /// Returns the writer's first file whose index is at least that of `id`, or null.
+  [[nodiscard]] const ListedFile* find_file_from(const StampFileId& id) const;
+  /// Returns what stamp_format::classify_file() needs. `boot_key` is that of the current boot.
+  [[nodiscard]] Result<stamp_format::FileEvidence> read_evidence(LocalStampFile& file,
+                                                                 std::uint64_t boot_key) const;
   /// Each of these writers locks its files, and created its first one before the scan.
   [[nodiscard]] const std::set<std::uint64_t>& get_registered_writers() const {
     return registered_writers_;
   }
   /// Returns false if the registration remains.
   [[nodiscard]] bool remove_registration(std::uint64_t writer_id);
-  /// Returns a message for each file with a stamp file's name whose header cannot be read.
+  /// Returns a message for each file with a stamp file's name whose header cannot be read, and
+  /// for each hidden stamp file.
   [[nodiscard]] const std::vector<std::string>& get_problems() const { return problems_; }
 
  private:

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <climits>
 #include <limits>
+#include <ranges>
 
 #include "common/text.h"
 
@@ -20,10 +21,6 @@ std::int64_t divide_rounding_down(std::int64_t value, std::int64_t divisor) {
 std::int64_t saturate_time(__int128_t time_ns) {
   return static_cast<std::int64_t>(std::clamp<__int128_t>(
       time_ns, std::numeric_limits<std::int64_t>::min(), std::numeric_limits<std::int64_t>::max()));
-}
-
-StreamInterval unite_intervals(const StreamInterval& left, const StreamInterval& right) {
-  return {std::min(left.begin_ns, right.begin_ns), std::max(left.end_ns, right.end_ns)};
 }
 
 /// Sorts `values`, and drops each one for which `extend(previous, value)` returns true.
@@ -56,6 +53,10 @@ StreamInterval get_cell_interval(std::int64_t first_cell, std::int64_t last_cell
 
 std::int64_t add_time_offset(std::int64_t time_ns, std::int64_t duration_ns) {
   return saturate_time(__int128_t{time_ns} + duration_ns);
+}
+
+StreamInterval unite_intervals(const StreamInterval& left, const StreamInterval& right) {
+  return {std::min(left.begin_ns, right.begin_ns), std::max(left.end_ns, right.end_ns)};
 }
 
 std::string format_page_name(std::int64_t page_number) {
@@ -110,7 +111,7 @@ void StampIndex::add_late_change(const StreamInterval& interval) {
   }
 }
 
-void StampIndex::add_loss(const ListedLoss& loss) {
+StreamInterval StampIndex::add_loss(const ListedLoss& loss) {
   const auto extended = std::ranges::find_if(losses, [&loss](const ListedLoss& other) {
     if (other.file_id != loss.file_id || (other.begin_offset == 0) != (loss.begin_offset == 0)) {
       return false;
@@ -120,16 +121,28 @@ void StampIndex::add_loss(const ListedLoss& loss) {
                : loss.begin_offset <= other.end_offset && other.begin_offset <= loss.end_offset;
   });
   if (extended != losses.end()) {
+    const StreamInterval previous = extended->interval;
     extended->begin_offset = std::min(extended->begin_offset, loss.begin_offset);
     extended->end_offset = std::max(extended->end_offset, loss.end_offset);
-    extended->interval = unite_intervals(extended->interval, loss.interval);
-    return;
+    extended->interval = unite_intervals(previous, loss.interval);
+    return {std::min(loss.interval.begin_ns, previous.end_ns),
+            std::max(loss.interval.end_ns, previous.begin_ns)};
   }
   losses.push_back(loss);
-  if (losses.size() > kMaxLossCount) {
-    losses[1] = {.interval = unite_intervals(losses[0].interval, losses[1].interval)};
-    losses.erase(losses.begin());
+  if (losses.size() <= kMaxLossCount) {
+    return loss.interval;
   }
+  // The union adds the least time if the losses are neighbours.
+  std::ranges::sort(losses, {}, &ListedLoss::interval);
+  const auto get_distance = [this](std::size_t index) {
+    return __int128_t{losses[index].interval.begin_ns} - losses[index - 1].interval.end_ns;
+  };
+  const std::size_t index =
+      std::ranges::min(std::views::iota(std::size_t{1}, losses.size()), {}, get_distance);
+  const StreamInterval united = unite_intervals(losses[index - 1].interval, losses[index].interval);
+  losses[index - 1] = {.interval = united};
+  losses.erase(losses.begin() + static_cast<std::ptrdiff_t>(index));
+  return unite_intervals(united, loss.interval);
 }
 
 void StampIndex::add_boot(std::uint64_t boot_key, std::int64_t host_watermark_ns) {

@@ -35,6 +35,9 @@ inline constexpr std::size_t kMaxBootCount = 32;
 /// Saturates. `duration_ns` may be negative.
 [[nodiscard]] std::int64_t add_time_offset(std::int64_t time_ns, std::int64_t duration_ns);
 
+[[nodiscard]] StreamInterval unite_intervals(const StreamInterval& left,
+                                             const StreamInterval& right);
+
 [[nodiscard]] std::string format_page_name(std::int64_t page_number);
 
 /// Returns whether a listing may have `name`: it ends in ".stamps", is not hidden, and has no
@@ -92,14 +95,15 @@ struct StampIndex {
   std::vector<LateChange> late_changes;
   std::map<StampFileId, IndexedFile> files;
   std::vector<PublisherRun> runs;  ///< The latest ones, in order.
-  std::vector<ListedLoss> losses;  ///< The oldest one is first.
-  std::vector<HostBoot> boots;     ///< The latest ones, in order.
+  std::vector<ListedLoss> losses;
+  std::vector<HostBoot> boots;  ///< The latest ones, in order.
 
   // These keep their lists sorted and short, by uniting the oldest elements.
   void add_gap(const StreamInterval& interval);
   void add_late_change(const StreamInterval& interval);
   /// Extends a loss of the same file whose bytes, or without bytes whose times, touch the new one.
-  void add_loss(const ListedLoss& loss);
+  /// Returns the times whose losses have changed.
+  StreamInterval add_loss(const ListedLoss& loss);
 
   /// Does nothing if `boot_key` is that of the latest boot.
   void add_boot(std::uint64_t boot_key, std::int64_t host_watermark_ns);

@@ -2,35 +2,15 @@
 
 #include <optional>
 
-#include "stamp_format/payload.h"
-#include "stamp_source/index_codec.h"
-#include "stamp_source/stamp_directory.h"
+#include "stamp_source/file_indexer.h"
+#include "stamp_source/registration_reader.h"
 
 namespace curlew {
 
-/// What the followers of one directory share during one update of its listing.
-struct IndexUpdate {
-  /// Still has the published watermark.
-  StampIndex& index;
-  StampDirectory& directory;
-  std::int64_t host_watermark_ns = stamp_format::kNoTimeNs;
-  /// A higher watermark came from a wrong estimate.
-  std::int64_t max_watermark_ns = stamp_format::kNoTimeNs;
-  /// Limits the entries that the update adds, and so the listing's size.
-  std::int64_t remaining_entry_count = 0;
-  std::vector<StreamInterval> late_intervals;
-  std::vector<std::string> warnings;
-
-  /// Adds a range to the cells of `interval`.
-  void add_range(const ListedFile& file, const StreamInterval& interval, std::uint64_t begin_offset,
-                 std::uint64_t end_offset);
-  void add_gap(const StreamInterval& interval);
-  void add_if_late(const StreamInterval& interval);
-};
-
 /// Indexes the durable blocks of one writer's files, in order.
 ///
-/// Invariant: each block before the position is indexed, or its times are in a gap.
+/// Invariant: each event before the position that the writer confirmed or refused is indexed, or
+/// its time is in a gap. The writer has ended only if the same holds for its remaining events.
 class WriterFollower {
  public:
   WriterFollower(std::uint64_t writer_id, const WriterPosition& position)
@@ -43,33 +23,36 @@ class WriterFollower {
   [[nodiscard]] const WriterPosition& get_position() const { return position_; }
 
  private:
-  /// Returns whether the current file is indexed to its final size.
-  Result<bool> index_file(IndexUpdate& update, bool is_alive);
-  /// Returns whether the position has reached `end_offset`, or the last whole block of `size`.
-  Result<bool> index_blocks(IndexUpdate& update, std::uint64_t end_offset, std::uint64_t size);
-  /// These return false if the events cannot be placed yet.
-  Result<bool> index_block(IndexUpdate& update, const stamp_format::LocatedBlock& block,
-                           stamp_format::Bytes payload);
-  Result<bool> choose_reference(IndexUpdate& update);
+  enum class Step : std::uint8_t { kWait, kContinue, kEnd };
 
-  /// Returns the writer's first file whose index is at least `file_index`, or null.
-  [[nodiscard]] const ListedFile* find_file(const IndexUpdate& update,
-                                            std::uint64_t file_index) const;
-  /// Returns whether the writer can neither continue with `next`, which may be null, nor count as
-  /// dead.
-  [[nodiscard]] bool needs_more_evidence(const IndexUpdate& update, const ListedFile* next) const;
-  /// Returns false if the block's watermark is ahead of the host's time.
-  bool raise_watermark(const IndexUpdate& update, const stamp_format::BlockHeader& header);
-  void begin_next_file(IndexUpdate& update, const ListedFile& next);
-  void begin_gap(IndexUpdate& update, std::string_view cause);
-  void end_gap(IndexUpdate& update, std::int64_t end_ns);
-  void record_death(IndexUpdate& update);
+  [[nodiscard]] StampFileId get_file_id() const { return {writer_id_, position_.file_index}; }
+  [[nodiscard]] const ListedFile* find_next_file(const IndexUpdate& update) const {
+    return update.directory.find_file_from({writer_id_, position_.file_index + 1});
+  }
+
+  /// Makes `indexer_` follow the directory's file with the position's index.
+  Result<> open_file(const IndexUpdate& update);
+  /// Returns whether the current file is indexed to its final size.
+  Result<bool> index_file(IndexUpdate& update, bool is_growing);
+  Result<Step> follow_locked_file(IndexUpdate& update);
+  /// The file is finished, missing, or its writer has ended.
+  Result<Step> follow_unlocked_file(IndexUpdate& update, const RegistrationReader& registration);
+  /// Returns whether the absence of a file, or of its lock, proves nothing yet.
+  [[nodiscard]] bool needs_more_evidence(const IndexUpdate& update) const;
+  /// With `is_growing`, the position follows the record.
+  Result<> record_missing_file(IndexUpdate& update, const stamp_format::FileEvidence& evidence,
+                               bool is_growing);
+  /// Returns whether the files between the missing one and the next file are too many, or too old,
+  /// for a loss each.
+  [[nodiscard]] bool skips_to_next_file(const IndexUpdate& update) const;
+  void begin_file(std::uint64_t file_index);
+  void record_death(IndexUpdate& update, const stamp_format::FileEvidence& evidence);
 
   std::uint64_t writer_id_;
   WriterPosition position_;
-  /// Stays open, so that the lock is visible even if the file is moved away.
-  std::optional<LocalStampFile> file_;
-  bool uses_lock_ = false;       ///< The writer is known to lock its files.
+  std::optional<FileIndexer> indexer_;
+  bool uses_lock_ = false;  ///< The writer is known to lock its files.
+  bool has_ended_for_good_ = false;
   std::uint64_t seen_size_ = 0;  ///< Of the current file when it was last indexed to its end.
 };
 

@@ -7,9 +7,20 @@ namespace curlew {
 using stamp_format::EventKind;
 using stamp_format::RecordedEvent;
 
+namespace {
+
+/// The first measurement of the raw clock's rate has a window of only 1 ms.
+constexpr std::int64_t kRateRefinementNs = 1'000'000'000;
+
+}  // namespace
+
+stamp_format::ReferencePoint EventConverter::get_refined_reference() const {
+  return latest_reference_.counter_ns - first_reference_.counter_ns >= kRateRefinementNs
+             ? latest_reference_
+             : stamp_format::ReferencePoint{};
+}
+
 void EventConverter::sample_clock(ClockFollower* clock) {
-  // The first measurement of the raw clock's rate has a window of only 1 ms.
-  constexpr std::int64_t kRateRefinementNs = 1'000'000'000;
   sampled_clock_ = clock;
   clock->update_sample();
   if (const auto reference = clock->find_reference()) {

@@ -27,6 +27,9 @@ class EventConverter {
     return first_reference_;
   }
 
+  /// Returns the latest estimate, which has no value until its rate is as precise as it gets.
+  [[nodiscard]] stamp_format::ReferencePoint get_refined_reference() const;
+
  private:
   void sample_clock(ClockFollower* clock);
   /// Sets `clock_id` if the result is a monotonic read.

@@ -32,12 +32,15 @@ std::chrono::nanoseconds compute_progress_interval(std::int64_t watermark_ns) {
   return std::max<std::chrono::nanoseconds>(kProgressInterval - phase + kMargin - kMinMargin, 50ms);
 }
 
-/// A repeated append reads the counter again.
+/// Only the caller's stamp or counter identifies an event, because identifiers may repeat.
+bool can_retry_event(const BufferedEvent& event) {
+  return event.source == BufferedEvent::Source::kStamp ||
+         event.source == BufferedEvent::Source::kCapturedCounter;
+}
+
 bool is_retry(const BufferedEvent& refused, const BufferedEvent& next) {
-  const bool has_given_value = next.source == BufferedEvent::Source::kStamp ||
-                               next.source == BufferedEvent::Source::kCapturedCounter;
   return next.event_id == refused.event_id && next.source == refused.source &&
-         (!has_given_value || next.value == refused.value);
+         next.value == refused.value;
 }
 
 }  // namespace
@@ -60,8 +63,10 @@ EventWriter::EventWriter(const char* path, const curlew_stamp_file_options& opti
                                write_blocks();
                                files_->rotate_by_age();
                              }));
-  sync_thread_.start_thread("curlew-sync", kProgressInterval,
-                            make_task([this] { record_progress(); }));
+  sync_thread_.start_thread("curlew-sync", kProgressInterval, make_task([this] {
+                              run_action([this] { record_progress(); });
+                              record_failure();
+                            }));
   files_.emplace(path, options, [this] { sync_thread_.wake_thread(); });
   has_files_ = true;
 }
@@ -133,18 +138,26 @@ int EventWriter::reserve_and_push(std::uint64_t value, std::uint64_t event_id,
   }
   if (const auto refused = std::exchange(refused_event_, {});
       refused && !is_retry(*refused, event)) {
-    has_refused_event_ = true;
-    ++unrecorded_refused_count_;
+    ++refused_count_;
   }
   const std::uint64_t free_count = count_free_space();
   if (free_count == 0) {
-    refused_event_ = event;
+    if (can_retry_event(event)) {
+      refused_event_ = event;
+    } else {
+      ++refused_count_;
+    }
     return ENOBUFS;
   }
   constexpr std::uint64_t kMaxCount = BufferedEvent::kMaxRefusedCount;
-  event.refused_count = std::min(unrecorded_refused_count_, kMaxCount) & kMaxCount;
-  unrecorded_refused_count_ -= event.refused_count;
-  buffer_.reserve_space(unrecorded_refused_count_ == 0 ? free_count : 1);
+  std::uint64_t carried_count = carried_refused_count_;
+  std::uint64_t added_count = 0;
+  do {
+    added_count = std::min(refused_count_ - carried_count, kMaxCount);
+  } while (
+      !carried_refused_count_.compare_exchange_weak(carried_count, carried_count + added_count));
+  event.refused_count = added_count & kMaxCount;
+  buffer_.reserve_space(added_count < kMaxCount ? free_count : 1);
   buffer_.push_event(event);
   return 0;
 }
@@ -167,6 +180,27 @@ void EventWriter::convert_events() {
   buffer_.prefault_chunks();
 }
 
+void EventWriter::queue_refusals() {
+  const std::scoped_lock lock(conversion_mutex_);
+  // In this order, the refusals follow all pushed events, or the exchange fails.
+  std::uint64_t carried_count = carried_refused_count_;
+  const std::uint64_t refused_count = refused_count_;
+  if (refused_count != carried_count && buffer_.peek_events(buffer_.get_pushed_count()).empty() &&
+      carried_refused_count_.compare_exchange_strong(carried_count, refused_count)) {
+    const std::scoped_lock queue_lock(queue_mutex_);
+    queued_blocks_.push_back({.totals = {.refused_event_count = refused_count - carried_count}});
+  }
+}
+
+int EventWriter::record_failure() {
+  const int error_number = error_number_;
+  if (error_number != 0) {
+    catch_error_number([this] { read_earliest_time_ns(); });
+    files_->record_failure(error_number);
+  }
+  return error_number;
+}
+
 void EventWriter::write_blocks() {
   const std::scoped_lock lock(write_mutex_);
   std::unique_lock queue_lock(queue_mutex_);
@@ -186,8 +220,9 @@ void EventWriter::record_progress() {
   // Events that are appended after this reading are not expected to precede the watermark.
   const std::int64_t earliest_ns = read_earliest_time_ns();
   convert_events();
+  queue_refusals();
   write_blocks();
-  if (earliest_ns <= 0) {
+  if (earliest_ns <= 0 || error_number_ != 0) {
     files_->record_progress(stamp_format::kNoTimeNs);
     return;
   }
@@ -204,6 +239,7 @@ std::int64_t EventWriter::read_earliest_time_ns() {
     default_clock_.compare_exchange_strong(expected, &fallback_clock_.emplace(directory));
   }
   const std::int64_t earliest_ns = converter_.read_earliest_time_ns(default_clock_);
+  files_->set_current_time(earliest_ns);
   const std::scoped_lock queue_lock(queue_mutex_);
   reference_ = converter_.get_first_reference();
   return earliest_ns;
@@ -220,7 +256,8 @@ int EventWriter::flush_events() {
 int EventWriter::prepare_exit() {
   const SignalDeferral deferral;
   flush_events();
-  return run_action([this] { files_->publish_finished_files(); });
+  run_action([this] { files_->publish_finished_files(); });
+  return record_failure();
 }
 
 void EventWriter::stop_threads() {
@@ -233,19 +270,18 @@ int EventWriter::close_files() {
   // The events must not wait for a running sync, during which the process may be killed.
   flush_events();
   stop_threads();
-  const std::uint64_t refused_count = unrecorded_refused_count_ + (refused_event_ ? 1 : 0);
   if (error_number_ != 0) {
     return prepare_exit();
   }
-  run_action([&] {
+  refused_count_ += refused_event_ ? 1 : 0;
+  run_action([this] {
     read_earliest_time_ns();  // An estimate may have arrived since the last event.
+    queue_refusals();
     write_blocks();
-    if (refused_count != 0) {
-      files_->write_block({.totals = {.refused_event_count = refused_count}});
-    }
     files_->finish_series();
   });
-  return record_error(has_refused_event_ || refused_count != 0 ? ENOBUFS : 0);
+  record_failure();
+  return record_error(refused_count_ != 0 ? ENOBUFS : 0);
 }
 
 }  // namespace curlew

@@ -114,12 +114,16 @@ class EventWriter {
   int run_action(const std::function<void()>& action);
 
   void convert_events();
+  /// Queues a block for the refusals that no event has followed.
+  void queue_refusals();
   void write_blocks();
+  /// Returns the writer's error, which it records for the publisher.
+  int record_failure();
   void record_progress();
   std::int64_t read_earliest_time_ns();
   void stop_threads();
 
-  // Only the application's thread writes these, except for the error.
+  // Only the application's thread writes these, except for the error and the carried count.
   EventBuffer buffer_;
   std::atomic<int> error_number_ = 0;
   const std::filesystem::path* producer_directory_ = nullptr;
@@ -129,8 +133,9 @@ class EventWriter {
   const std::uint64_t capacity_;
   const bool waits_when_full_;
   std::optional<BufferedEvent> refused_event_;  ///< Not yet counted: the caller may retry it.
-  std::uint64_t unrecorded_refused_count_ = 0;
-  bool has_refused_event_ = false;
+  std::atomic<std::uint64_t> refused_count_ = 0;
+  /// The part of `refused_count_` that an event or a block carries. The sync thread also raises it.
+  std::atomic<std::uint64_t> carried_refused_count_ = 0;
   std::atomic<std::int64_t> watermark_delay_ns_ = CURLEW_DEFAULT_WATERMARK_DELAY_NS;
   std::list<ClockFollower> producer_clocks_;
 

@@ -1,6 +1,7 @@
 #include "stamp_writer/file_numbers.h"
 
 #include <fcntl.h>
+#include <linux/limits.h>
 #include <sys/stat.h>
 #include <sys/xattr.h>
 #include <unistd.h>
@@ -9,29 +10,55 @@
 #include <array>
 #include <cerrno>
 #include <charconv>
+#include <chrono>
 #include <string>
 #include <thread>
-#include <tuple>
 
+#include "stamp_format/file_name.h"
 #include "stamp_writer/errno_check.h"
 
 namespace curlew {
 namespace {
 
-std::string get_number_attribute(const std::filesystem::path& writer_path) {
-  return "user.curlew.next." + writer_path.filename().string();
+std::string get_number_attribute(const WriterDirectory& directory) {
+  return "user.curlew.next." + directory.get_writer_name();
 }
 
-std::filesystem::path get_number_path(const std::filesystem::path& writer_path) {
-  return writer_path.parent_path() /
-         std::string(".").append(writer_path.filename()).append(".next");
+std::string get_number_file_name(const WriterDirectory& directory) {
+  return std::string(".").append(directory.get_writer_name()).append(".next");
 }
 
-std::uint64_t read_number_attribute(const std::filesystem::path& writer_path) {
+/// Returns 0 without the attribute, and std::nullopt without permission to read it.
+std::optional<std::uint64_t> read_number_attribute(const WriterDirectory& directory) {
   std::uint64_t file_number = 0;
-  ::getxattr(get_writer_directory(writer_path).c_str(), get_number_attribute(writer_path).c_str(),
-             &file_number, sizeof file_number);
+  if (!directory.is_readable()) {
+    return std::nullopt;
+  }
+  if (::fgetxattr(directory.get_number(), get_number_attribute(directory).c_str(), &file_number,
+                  sizeof file_number) < 0) {
+    if (errno == EACCES || errno == EPERM) {
+      return std::nullopt;
+    }
+    // ERANGE means that the attribute's name is too long.
+    check_call(errno == ENODATA || errno == ENOTSUP || errno == ENOSYS || errno == ERANGE);
+  }
   return file_number;
+}
+
+/// Needs no read permission, but a path.
+bool has_attribute(const std::filesystem::path& path, const std::string& name) {
+  std::string names(XATTR_LIST_MAX + 1, '\0');
+  check_call(::listxattr(path.c_str(), &names[1], XATTR_LIST_MAX) >= 0 || errno == ENOTSUP ||
+             errno == ENOSYS);
+  return names.find('\0' + name + '\0') != std::string::npos;
+}
+
+/// Returns whether some user may be able to create files in `directory`, but not to read it.
+bool has_write_only_users(const WriterDirectory& directory) {
+  struct stat status {};
+  check_call(::fstat(directory.get_number(), &status) == 0);
+  return (status.st_mode & ~(status.st_mode >> 1) & (S_IWUSR | S_IWGRP | S_IWOTH)) != 0 ||
+         ::fgetxattr(directory.get_number(), "system.posix_acl_access", nullptr, 0) > 0;
 }
 
 /// The largest number has 20 digits, and a line feed follows.
@@ -43,7 +70,7 @@ constexpr std::size_t kMaxLineCount = 24;
 
 std::uint64_t read_number_file(int descriptor) {
   std::array<NumberText, kMaxLineCount> lines{};
-  std::ignore = ::pread(descriptor, lines.data(), sizeof lines, 0);
+  check_call(TEMP_FAILURE_RETRY(::pread(descriptor, lines.data(), sizeof lines, 0)) >= 0);
   std::uint64_t max_number = 0;
   for (const NumberText& line : lines) {
     std::uint64_t number = 0;
@@ -79,9 +106,9 @@ int raise_number_file(int descriptor, std::uint64_t file_number) {
 }
 
 /// Gives the file to the users who can create files in `directory`, as far as the caller may.
-void copy_directory_permissions(int descriptor, const std::filesystem::path& directory) {
+void copy_directory_permissions(int descriptor, const WriterDirectory& directory) {
   struct stat status {};
-  if (::stat(directory.c_str(), &status) != 0) {
+  if (::fstat(directory.get_number(), &status) != 0) {
     return;
   }
   const bool has_group = ::fchown(descriptor, status.st_uid, status.st_gid) == 0 ||
@@ -95,31 +122,46 @@ void copy_directory_permissions(int descriptor, const std::filesystem::path& dir
   ::fchmod(descriptor, mode);
 }
 
-OwnedDescriptor open_number_file(const std::filesystem::path& writer_path) {
+OwnedDescriptor open_number_file(const WriterDirectory& directory) {
   constexpr int kFlags = O_RDWR | O_NOFOLLOW;
-  const std::filesystem::path path = get_number_path(writer_path);
-  OwnedDescriptor descriptor = OwnedDescriptor::open_path(path, kFlags | O_CREAT | O_EXCL);
+  const std::string name = get_number_file_name(directory);
+  OwnedDescriptor descriptor = directory.open_file(name, kFlags | O_CREAT | O_EXCL);
   if (!descriptor.is_empty()) {
-    copy_directory_permissions(descriptor.get_number(), get_writer_directory(writer_path));
+    copy_directory_permissions(descriptor.get_number(), directory);
     return descriptor;
   }
   // In a sticky directory, fs.protected_regular refuses O_CREAT for the file of another user.
-  return errno == EEXIST ? OwnedDescriptor::open_path(path, kFlags) : OwnedDescriptor();
+  return errno == EEXIST ? directory.open_file(name, kFlags) : OwnedDescriptor();
+}
+
+/// Returns 0 if the file does not exist.
+std::uint64_t read_number_file(const WriterDirectory& directory) {
+  const OwnedDescriptor descriptor =
+      directory.open_file(get_number_file_name(directory), O_RDONLY | O_NONBLOCK);
+  if (descriptor.is_empty()) {
+    check_call(errno == ENOENT || errno == ENAMETOOLONG);
+    return 0;
+  }
+  return read_number_file(descriptor.get_number());
+}
+
+std::uint64_t read_recorded_number(const WriterDirectory& directory) {
+  return std::max(read_number_file(directory), read_number_attribute(directory).value_or(0));
 }
 
 /// Returns the descriptor of the number file, or an empty one if the attribute has the number. The
-/// result of read_next_file_number() never decreases, because only a caller that excludes the other
+/// result of read_recorded_number() never decreases, because only a caller that excludes the other
 /// writers (`has_lock`) and has read no higher number sets the attribute.
-OwnedDescriptor record_next_file_number(const std::filesystem::path& writer_path,
-                                        std::uint64_t file_number, bool has_lock) {
-  if (has_lock) {
-    ::setxattr(get_writer_directory(writer_path).c_str(), get_number_attribute(writer_path).c_str(),
-               &file_number, sizeof file_number, 0);
-    if (read_number_attribute(writer_path) == file_number) {
+OwnedDescriptor record_next_file_number(const WriterDirectory& directory, std::uint64_t file_number,
+                                        bool has_lock) {
+  if (has_lock && !has_write_only_users(directory)) {
+    ::fsetxattr(directory.get_number(), get_number_attribute(directory).c_str(), &file_number,
+                sizeof file_number, 0);
+    if (read_number_attribute(directory) == file_number) {
       return {};
     }
   }
-  OwnedDescriptor descriptor = open_number_file(writer_path);
+  OwnedDescriptor descriptor = open_number_file(directory);
   check_call(!descriptor.is_empty());
   check_error_number(raise_number_file(descriptor.get_number(), file_number));
   return descriptor;
@@ -130,10 +172,10 @@ OwnedDescriptor record_next_file_number(const std::filesystem::path& writer_path
 /// each writer sets its lock, and backs off if it then finds another.
 class NumberLock {
  public:
-  /// Locks nothing if `directory_descriptor` is empty.
-  NumberLock(const OwnedDescriptor& directory_descriptor, const std::filesystem::path& writer_path)
-      : descriptor_(directory_descriptor.get_number()),
-        offset_(static_cast<off_t>(std::hash<std::string>{}(writer_path.filename()) >> 2)) {}
+  /// Locks nothing if `directory` is not readable.
+  explicit NumberLock(const WriterDirectory& directory)
+      : descriptor_(directory.get_number()),
+        offset_(static_cast<off_t>(std::hash<std::string>{}(directory.get_writer_name()) >> 2)) {}
   NumberLock(const NumberLock&) = delete;
   NumberLock& operator=(const NumberLock&) = delete;
   ~NumberLock() { run_command(F_OFD_SETLK, F_UNLCK); }
@@ -172,56 +214,58 @@ class NumberLock {
 
 std::uint64_t read_next_file_number(const std::filesystem::path& writer_path) {
   std::uint64_t file_number = 0;
-  const auto descriptor =
-      OwnedDescriptor::open_path(get_number_path(writer_path), O_RDONLY | O_NONBLOCK);
-  if (!descriptor.is_empty()) {
-    file_number = read_number_file(descriptor.get_number());
-  }
-  return std::max(file_number, read_number_attribute(writer_path));
+  catch_error_number([&] { file_number = read_recorded_number(WriterDirectory(writer_path)); });
+  return file_number;
 }
 
-FileNumberAllocator::FileNumberAllocator(const std::filesystem::path& writer_path)
-    : writer_path_(writer_path) {
+FileNumberAllocator::FileNumberAllocator(const WriterDirectory& directory,
+                                         const std::filesystem::path& writer_path)
+    : directory_(directory) {
+  const std::filesystem::path path = get_writer_directory(writer_path);
+  if (!read_number_attribute(directory) && read_number_file(directory) == 0 &&
+      has_attribute(path, get_number_attribute(directory))) {
+    check_error_number(EACCES);
+  }
   std::error_code error;  // The directory may lack read permission.
-  for (std::filesystem::directory_iterator entry(get_writer_directory(writer_path), error), end;
-       !error && entry != end; entry.increment(error)) {
+  for (std::filesystem::directory_iterator entry(path, error), end; !error && entry != end;
+       entry.increment(error)) {
     if (const auto name = parse_rotated_path(entry->path().filename());
-        name && name->writer_path == writer_path.filename()) {
+        name && name->writer_path == directory.get_writer_name()) {
       next_file_number_ = std::max(next_file_number_, name->file_number + 1);
     }
   }
+  check_error_number(error.value() == EACCES ? 0 : error.value());
 }
 
-NumberedFile FileNumberAllocator::create_file(const OwnedDescriptor& directory) {
+NumberedFile FileNumberAllocator::create_file() {
   // During a restart, the old and the new process may write at the same time. A stopped one can
   // hold the lock for long, and must not delay every rotation.
-  NumberLock lock(directory, writer_path_);
+  NumberLock lock(directory_);
   has_lock_timed_out_ = !lock.try_acquire(std::chrono::seconds{has_lock_timed_out_ ? 0 : 1});
+  const std::string& writer_name = directory_.get_writer_name();
   while (true) {
-    const std::uint64_t number = std::max(next_file_number_, read_next_file_number(writer_path_));
+    const std::uint64_t number = std::max(next_file_number_, read_recorded_number(directory_));
     next_file_number_ = number + 1;
-    NumberedFile file{{writer_path_, number, /*is_open=*/true}};
-    const std::filesystem::path path = format_rotated_path(file.name);
-    file.descriptor = OwnedDescriptor::open_path(path, O_WRONLY | O_CREAT | O_EXCL);
+    NumberedFile file{format_rotated_path({writer_name, number, /*is_open=*/true}), number};
+    file.descriptor = directory_.open_file(file.name, O_WRONLY | O_CREAT | O_EXCL);
     if (file.descriptor.is_empty()) {
       check_call(errno == EEXIST);
       continue;
     }
-    // A writer without the lock may have used the number meanwhile. It recorded a higher one before
-    // it renamed its file.
-    if (read_next_file_number(writer_path_) > number ||
-        ::access(format_rotated_path({writer_path_, number}).c_str(), F_OK) == 0) {
-      ::unlink(path.c_str());
-      continue;
-    }
     try {
-      file.number_descriptor = record_next_file_number(
-          writer_path_, next_file_number_, !directory.is_empty() && !has_lock_timed_out_);
-      return file;
+      // A writer without the lock may have used the number meanwhile. It recorded a higher one
+      // before it renamed its file.
+      if (read_recorded_number(directory_) <= number &&
+          !directory_.find_name(format_rotated_path({writer_name, number}))) {
+        file.number_descriptor = record_next_file_number(
+            directory_, next_file_number_, directory_.is_readable() && !has_lock_timed_out_);
+        return file;
+      }
     } catch (const std::system_error&) {
-      ::unlink(path.c_str());
+      directory_.remove_name(file.name);
       throw;
     }
+    directory_.remove_name(file.name);
   }
 }
 

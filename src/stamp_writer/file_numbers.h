@@ -1,20 +1,22 @@
 #pragma once
 
-#include <chrono>
 #include <cstdint>
 #include <filesystem>
+#include <string>
 
-#include "client/owned_descriptor.h"
-#include "stamp_format/file_name.h"
+#include "stamp_format/records.h"
+#include "stamp_writer/writer_directory.h"
 
 namespace curlew {
 
 /// The writer's directory holds the next number, so that it survives the archiving of every file:
-/// in an extended attribute or, if that fails, in the file ".NAME.next". Returns 0 without either.
+/// in an extended attribute, or in the file ".NAME.next" if some user cannot use that. Returns 0
+/// without either, and on a failure.
 [[nodiscard]] std::uint64_t read_next_file_number(const std::filesystem::path& writer_path);
 
 struct NumberedFile {
-  RotatedFileName name;
+  std::string name;
+  std::uint64_t file_number = stamp_format::FileHeader::kNoFileNumber;
   OwnedDescriptor descriptor;
   /// ".NAME.next", which the caller must sync. Empty if the directory's attribute has the number.
   OwnedDescriptor number_descriptor;
@@ -23,14 +25,15 @@ struct NumberedFile {
 /// Creates the files of a rotating writer, under numbers that no writer of its path has used.
 class FileNumberAllocator {
  public:
-  explicit FileNumberAllocator(const std::filesystem::path& writer_path);
+  /// `directory` was just opened from `writer_path`, and must outlive the object. Throws
+  /// std::system_error if it has a next number that this process cannot read.
+  FileNumberAllocator(const WriterDirectory& directory, const std::filesystem::path& writer_path);
 
-  /// `directory` is the writer's, or empty if that is unreadable. Throws std::system_error, and
-  /// then leaves no file behind.
-  [[nodiscard]] NumberedFile create_file(const OwnedDescriptor& directory);
+  /// Throws std::system_error, and then leaves no file behind.
+  [[nodiscard]] NumberedFile create_file();
 
  private:
-  std::filesystem::path writer_path_;
+  const WriterDirectory& directory_;
   std::uint64_t next_file_number_ = 0;
   bool has_lock_timed_out_ = false;
 };

@@ -10,7 +10,6 @@
 #include <random>
 #include <utility>
 
-#include "client/counter_source.h"
 #include "stamp_writer/errno_check.h"
 #include "stamp_writer/writer_registration.h"
 
@@ -19,6 +18,8 @@ namespace {
 
 using stamp_format::BlockHeader;
 using stamp_format::BlockKind;
+using stamp_format::kNoTimeNs;
+using stamp_format::WriterRecord;
 
 /// An idle writer would fill a smaller file with progress blocks within minutes.
 constexpr std::uint64_t kMinFileSizeWithProgress = 64 * std::uint64_t{1024};
@@ -32,37 +33,45 @@ std::uint64_t draw_writer_id() {
 }
 
 /// A directory keeps its inode and birth time across reboots and renames, and a copy has others.
-std::uint64_t compute_series_id(const std::filesystem::path& writer_path) {
+std::uint64_t compute_series_id(const WriterDirectory& writer_directory) {
   struct statx status {};
-  ::statx(AT_FDCWD, get_writer_directory(writer_path).c_str(), 0, STATX_INO | STATX_BTIME, &status);
+  ::statx(writer_directory.get_number(), "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &status);
   const bool has_birth_time = (status.stx_mask & STATX_BTIME) != 0;
   const std::array<std::uint64_t, 3> directory{
       status.stx_ino, has_birth_time ? status.stx_btime.tv_nsec : status.stx_dev_minor,
       has_birth_time ? static_cast<std::uint64_t>(status.stx_btime.tv_sec) : status.stx_dev_major};
-  const std::string name = writer_path.filename();
+  const std::string& name = writer_directory.get_writer_name();
   return std::uint64_t{stamp_format::compute_checksum(std::as_bytes(std::span(directory)))} << 32 |
          stamp_format::compute_checksum(std::as_bytes(std::span(name)));
+}
+
+std::int64_t clamp_time(__int128_t time_ns) {
+  using Limits = std::numeric_limits<std::int64_t>;
+  return static_cast<std::int64_t>(std::clamp<__int128_t>(time_ns, Limits::min(), Limits::max()));
 }
 
 }  // namespace
 
 FileSeries::FileSeries(const char* path, const curlew_stamp_file_options& options,
-                       std::function<void()> request_publication)
+                       std::function<void()> request_publication, const BootId& boot_id)
     : options_(options),
       request_publication_(std::move(request_publication)),
-      path_(path),
-      next_header_{.writer_id = draw_writer_id(),
-                   .boot_id = read_kernel_boot_id().value_or(BootId{})} {
+      directory_(path),
+      next_header_{.writer_id = draw_writer_id(), .boot_id = boot_id},
+      registration_(directory_, next_header_.writer_id) {
+  if (is_hidden_stamp_name(directory_.get_writer_name()) &&
+      directory_.find_name(kIndexDirectoryName)) {
+    check_error_number(EINVAL);
+  }
   if (options.max_file_size != 0 || options.max_file_age_ns != 0) {
-    path_ = std::filesystem::absolute(path_);  // The working directory may change.
-    numbers_.emplace(path_);
-    next_header_.series_id = compute_series_id(path_);
+    numbers_.emplace(directory_, path);
+    next_header_.series_id = compute_series_id(directory_);
   }
   open_file();
 }
 
 void FileSeries::open_file() {
-  auto file = std::make_shared<StampOutputFile>(path_, numbers_ ? &*numbers_ : nullptr);
+  auto file = std::make_shared<StampOutputFile>(directory_, numbers_ ? &*numbers_ : nullptr);
   stamp_format::FileHeader header = next_header_;
   header.file_number = file->get_file_number();
   utsname names{};
@@ -72,23 +81,59 @@ void FileSeries::open_file() {
   encoder_.emplace(header);
   try {
     file->write_bytes(encoder_->take_bytes());
+    registration_.add_record(header.file_index,
+                             {.boot_key = stamp_format::compute_boot_key(header.boot_id)});
     if (header.file_index == 0) {
-      file->register_writer(header.writer_id);
+      registration_.register_writer();
     }
   } catch (const std::system_error&) {
     file->remove_file();
     throw;
   }
   file_ = std::move(file);
-  ++next_header_.file_index;
+  file_index_ = next_header_.file_index++;
   has_unsynced_blocks_ = true;
 }
 
+void FileSeries::add_current_time(WriterRecord& record) const {
+  const std::int64_t time_ns = current_time_ns_;
+  record.max_time_ns = std::max(record.max_time_ns, time_ns);
+  if (time_ns == kNoTimeNs) {
+    record.flags |= WriterRecord::kHasUnknownTimes;
+  }
+}
+
+void FileSeries::record_failure(int error_number) {
+  int expected = 0;
+  first_error_number_.compare_exchange_strong(expected, error_number);
+  catch_error_number([this] { registration_.register_writer(); });
+  catch_error_number([this] {
+    bool is_recorded = false;
+    registration_.update_record(file_index_, [&](WriterRecord& record) {
+      is_recorded = record.has_flag(WriterRecord::kHasFailed);
+      record.flags |= WriterRecord::kHasFailed;
+      add_current_time(record);
+    });
+    registration_.sync_records(/*only_new_records=*/is_recorded);
+  });
+}
+
+void FileSeries::run_checked(const std::function<void()>& action) {
+  if (const int error_number = catch_error_number(action); error_number != 0) {
+    if (first_error_number_ == 0) {
+      record_failure(error_number);
+    }
+    check_error_number(error_number);
+  }
+}
+
 void FileSeries::run_write(const std::function<void()>& action) {
-  const std::scoped_lock lock(write_mutex_);
-  check_error_number(write_error_number_);
-  write_error_number_ = catch_error_number(action);
-  check_error_number(write_error_number_);
+  run_checked([&] {
+    const std::scoped_lock lock(write_mutex_);
+    check_error_number(write_error_number_);
+    write_error_number_ = catch_error_number(action);
+    check_error_number(write_error_number_);
+  });
 }
 
 std::size_t FileSeries::get_max_block_event_count() const {
@@ -126,7 +171,40 @@ void FileSeries::write_block(const stamp_format::EncodedBlock& block) {
       first_event_time_ = std::chrono::steady_clock::now();
     }
     has_unsynced_blocks_ = true;
-    append_block(block);
+    const int error_number = catch_error_number([&] {
+      file_->check_file();
+      append_block(block);
+    });
+    record_block(block, error_number == 0 ? encoder_->get_file_size() : 0);
+    check_error_number(error_number);
+  });
+}
+
+void FileSeries::record_block(const stamp_format::EncodedBlock& block, std::uint64_t end_offset) {
+  const stamp_format::FileTotals& totals = block.totals;
+  registration_.update_record(file_index_, [&](WriterRecord& record) {
+    record.event_end_offset = std::max(record.event_end_offset, end_offset);
+    if (totals.event_count > totals.counter_event_count) {
+      const std::int64_t min_ns =
+          clamp_time(__int128_t{block.min_time_ns} - totals.max_distance_ns);
+      const std::int64_t max_ns =
+          clamp_time(__int128_t{totals.max_time_ns} + totals.max_distance_ns);
+      const std::int64_t watermark_ns =
+          std::max({record.watermark_ns, watermark_ns_, next_watermark_ns_});
+      record.min_time_ns = std::min(record.min_time_ns, min_ns);
+      record.max_time_ns = std::max(record.max_time_ns, max_ns);
+      record.max_lateness_ns =
+          std::max(record.max_lateness_ns, clamp_time(__int128_t{watermark_ns} - min_ns));
+    }
+    if (totals.counter_event_count != 0) {
+      record.flags |= WriterRecord::kHasUnknownTimes;
+    }
+    if (totals.refused_event_count != 0) {
+      record.flags |= WriterRecord::kHasRefusedEvents;
+      if (totals.event_count == 0) {
+        add_current_time(record);
+      }
+    }
   });
 }
 
@@ -136,8 +214,10 @@ void FileSeries::set_reference(const stamp_format::ReferencePoint& reference) {
 
 void FileSeries::finish_file(BlockKind kind) {
   append_block({}, kind);
+  registration_.update_record(file_index_,
+                              [kind](WriterRecord& record) { record.last_block_kind = kind; });
   const std::scoped_lock lock(finished_mutex_);
-  finished_files_.push_back(std::move(file_));
+  finished_files_.push_back({std::move(file_), file_index_, encoder_->get_file_size()});
 }
 
 void FileSeries::rotate_file() {
@@ -161,19 +241,32 @@ void FileSeries::rotate_by_age() {
   });
 }
 
+void FileSeries::sync_file(StampOutputFile& file, std::uint64_t file_index, std::uint64_t size) {
+  file.sync_file();
+  registration_.update_record(file_index, [size](WriterRecord& record) {
+    record.synced_size = std::max(record.synced_size, size);
+  });
+}
+
 void FileSeries::record_progress(std::int64_t watermark_ns) {
-  if (options_.max_file_size != 0 && options_.max_file_size < kMinFileSizeWithProgress) {
-    return;
-  }
+  check_error_number(first_error_number_);
+  // The next call tries again, because the writer's events do not depend on the registration.
+  catch_error_number([this] { registration_.register_writer(); });
   std::shared_ptr<StampOutputFile> synced_file;
+  std::uint64_t synced_index = 0;
   std::uint64_t synced_size = 0;
   // A disk that is full only while the writer is idle must not fail the writer. The rest of a
   // progress block that could not be written precedes the next write.
   bool is_written = false;
   run_write([&] {
-    is_written = catch_error_number([this] { file_->write_bytes({}); }) == 0;
+    file_->check_file();
+    is_written =
+        (options_.max_file_size == 0 || options_.max_file_size >= kMinFileSizeWithProgress) &&
+        catch_error_number([this] { file_->write_bytes({}); }) == 0;
+    next_watermark_ns_ = is_written ? watermark_ns : kNoTimeNs;
     if (is_written && std::exchange(has_unsynced_blocks_, false)) {
       synced_file = file_;
+      synced_index = file_index_;
       synced_size = encoder_->get_file_size();
     }
   });
@@ -181,13 +274,18 @@ void FileSeries::record_progress(std::int64_t watermark_ns) {
     return;
   }
   publish_finished_files();
-  if (synced_file) {
-    synced_file->sync_file();
-  }
+  run_checked([&] {
+    if (synced_file) {
+      sync_file(*synced_file, synced_index, synced_size);
+    }
+    registration_.sync_records(/*only_new_records=*/true);
+  });
   run_write([&] {
+    if (first_error_number_ != 0) {
+      return;
+    }
     // A file's watermark never decreases, but the next file need not repeat a wrong one.
-    if (watermark_ns != stamp_format::kNoTimeNs &&
-        watermark_ns + kMaxWatermarkLeadNs < watermark_ns_) {
+    if (watermark_ns != kNoTimeNs && watermark_ns + kMaxWatermarkLeadNs < watermark_ns_) {
       watermark_ns_ = watermark_ns;
     }
     if (synced_file || watermark_ns > watermark_ns_) {
@@ -196,9 +294,27 @@ void FileSeries::record_progress(std::int64_t watermark_ns) {
       }
       watermark_ns_ = std::max(watermark_ns_, watermark_ns);
       encoder_->raise_progress(synced_file == file_ ? synced_size : 0, watermark_ns_);
-      catch_error_number([this] { append_block({}); });
+      catch_error_number([this] {
+        registration_.update_record(file_index_, [this](WriterRecord& record) {
+          record.watermark_ns = std::max(record.watermark_ns, watermark_ns_);
+        });
+        append_block({});
+      });
     }
   });
+  if (synced_file) {  // After the block, so that it does not delay the watermark.
+    run_checked([this] { registration_.sync_records(); });
+  }
+}
+
+void FileSeries::publish_file(const FinishedFile& finished) {
+  catch_error_number([this] { registration_.register_writer(); });
+  sync_file(*finished.file, finished.file_index, finished.size);
+  finished.file->check_file();
+  registration_.sync_records();
+  finished.file->publish_file();
+  // This file's record stays, because it is the last one if the next file cannot be created.
+  registration_.release_records(finished.file_index);
 }
 
 void FileSeries::publish_finished_files() {
@@ -210,20 +326,23 @@ void FileSeries::publish_finished_files() {
     if (finished_files_.empty()) {
       return;
     }
-    const std::shared_ptr<StampOutputFile> file = std::move(finished_files_.front());
+    const FinishedFile finished = std::move(finished_files_.front());
     finished_files_.pop_front();
     lock.unlock();
-    publication_error_number_ = catch_error_number([&] { file->publish_file(); });
+    publication_error_number_ =
+        catch_error_number([&] { run_checked([&] { publish_file(finished); }); });
   }
   check_error_number(publication_error_number_);
 }
 
 void FileSeries::finish_series() {
   publish_finished_files();
+  check_error_number(first_error_number_);
   run_write([this] {
     // A reader of the growing file can then use every event as soon as it sees the last block.
     file_->write_bytes({});
-    file_->sync_file();
+    file_->check_file();
+    sync_file(*file_, file_index_, encoder_->get_file_size());
     encoder_->raise_progress(encoder_->get_file_size(), watermark_ns_);
     finish_file(BlockKind::kEndOfSeries);
   });

@@ -1,12 +1,9 @@
 #pragma once
 
-#include <filesystem>
-#include <memory>
 #include <mutex>
 #include <optional>
 #include <vector>
 
-#include "stamp_format/records.h"
 #include "stamp_writer/file_numbers.h"
 
 namespace curlew {
@@ -15,45 +12,36 @@ namespace curlew {
 /// thread may write while others sync.
 class StampOutputFile {
  public:
-  /// Creates `path`, or the next file of `numbers` if that is not null. The file is locked until
-  /// the object or the process ends, which shows other processes that its writer is alive.
-  StampOutputFile(const std::filesystem::path& path, FileNumberAllocator* numbers);
+  /// Creates the next file of `numbers`, or if that is null, the file with the writer's name. The
+  /// file is locked while the object exists. `directory` must outlive it.
+  StampOutputFile(const WriterDirectory& directory, FileNumberAllocator* numbers);
 
-  [[nodiscard]] std::uint64_t get_file_number() const;
+  [[nodiscard]] std::uint64_t get_file_number() const { return file_.file_number; }
 
   /// Appends the bytes that a failure of the previous call left unwritten, and then `bytes`.
   void write_bytes(const std::vector<std::byte>& bytes);
+
+  /// For the writing thread: fails with ESTALE if the file was unlinked or its size was changed.
+  void check_file() const;
 
   /// Makes the written bytes and the file's name durable. Once it has failed it always fails,
   /// because the kernel reports a lost write only once.
   void sync_file();
 
-  /// Syncs the file, which must be complete, and then gives it its final name.
-  void publish_file();
+  /// Gives the file, which must be complete and synced, its final name.
+  void publish_file() const;
 
-  void remove_file() const;
-
-  /// Creates the writer's registration, if the directory has a publisher's index. The next
-  /// sync_file() makes it durable.
-  void register_writer(std::uint64_t writer_id) const;
+  void remove_file() const { directory_.remove_name(file_.name); }
 
  private:
-  struct Unmapper {
-    void operator()(void* address) const;
-  };
-
-  void sync_directory() const;
-  void lock_file();
-
-  std::filesystem::path path_;
-  std::optional<RotatedFileName> rotated_name_;
-  OwnedDescriptor directory_;  ///< Empty without read permission, which a sync needs.
-  OwnedDescriptor descriptor_;
-  std::unique_ptr<void, Unmapper> lock_mapping_;
+  const WriterDirectory& directory_;
+  NumberedFile file_;  ///< `sync_mutex_` guards its `number_descriptor`.
+  LivenessLock lock_;
+  bool has_link_count_;  ///< Some network file systems always report 0.
+  std::uint64_t written_size_ = 0;
   std::vector<std::byte> unwritten_bytes_;
 
   std::mutex sync_mutex_;  ///< Guards the members after it.
-  OwnedDescriptor number_descriptor_;
   bool is_name_synced_ = false;
   int sync_error_number_ = 0;
 };

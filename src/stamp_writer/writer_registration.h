@@ -10,7 +10,8 @@
 
 namespace curlew {
 
-/// The byte of a stamp file that its writer locks. It is past the end of any file.
+/// The byte of a stamp file or a registration that its writer locks. It is past the end of any
+/// file.
 inline constexpr std::int64_t kWriterLockOffset = std::int64_t{1} << 62;
 
 /// A watermark that is this far ahead of the host's estimate came from a wrong estimate.
@@ -19,12 +20,23 @@ inline constexpr std::int64_t kMaxWatermarkLeadNs = 5'000'000'000;
 inline constexpr const char* kIndexDirectoryName = "curlew-index";
 inline constexpr std::string_view kRegistrationPrefix = ".writer.";
 
-/// In a directory with an index, a writer creates this empty file after its first file's header. It
-/// outlasts the stamp files, so the publisher notices a writer whose files it has never seen.
-[[nodiscard]] inline std::string format_registration_name(std::uint64_t writer_id) {
+[[nodiscard]] inline std::string format_writer_file_name(std::string_view prefix,
+                                                         std::uint64_t writer_id) {
   std::array<char, 16> digits{};
-  return std::string(kRegistrationPrefix)
-      .append(digits.data(), std::to_chars(digits.begin(), digits.end(), writer_id, 16).ptr);
+  return std::string(prefix).append(digits.data(),
+                                    std::to_chars(digits.begin(), digits.end(), writer_id, 16).ptr);
+}
+
+/// In a directory with an index, a writer creates this file after its first file's header. It has a
+/// WriterRecord for each file, except that a writer of release 0.6.0 leaves it empty and unlocked.
+[[nodiscard]] inline std::string format_registration_name(std::uint64_t writer_id) {
+  return format_writer_file_name(kRegistrationPrefix, writer_id);
+}
+
+/// Returns whether `name` looks like a stamp file's, but is one that no merger may read.
+[[nodiscard]] inline bool is_hidden_stamp_name(std::string_view name) {
+  // The rotated files of the writer ".stamps" have their number last.
+  return (name.starts_with('.') && name.ends_with(".stamps")) || name.starts_with(".stamps.");
 }
 
 /// Returns whether the publisher examines a file with this name.

@@ -6,6 +6,7 @@
 
 #include "common/prefetch.h"
 #include "stamp_format/file_name.h"
+#include "stamp_writer/placement_file.h"
 #include "stream/input_formats.h"
 #include "stream/slice_merge.h"
 
@@ -72,6 +73,16 @@ Result<InputOrigin> BlockStampReader::read_origin() {
   }
   origin.is_series_continued = last.kind == stamp_format::BlockKind::kEndOfFile;
   origin.first_estimate = last.reference;
+  if (last.totals.counter_event_count != 0) {
+    const std::filesystem::path directory = get_writer_directory(summary.name);
+    if (const int error_number = read_placement(directory, header_.writer_id, origin.placement);
+        error_number != 0) {
+      get_summary().warnings.push_back(fmt::format(
+          "{}: cannot read {}, so backdated times may differ from the live stream's: {}",
+          summary.name, format_placement_name(header_.writer_id),
+          std::generic_category().message(error_number)));
+    }
+  }
   return origin;
 }
 

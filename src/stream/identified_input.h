@@ -30,9 +30,10 @@ struct IdentifiedInput {
 /// Adds a warning for each missing file of a rotated series.
 void check_rotated_series(std::span<const IdentifiedInput> inputs);
 
-/// Places the events from before a writer's first time. They are dated backward from its first
-/// estimate, or else from the first one of their boot. Without either, they follow the previous
-/// file of their series. `inputs` are sorted by source and file number.
+/// Places the events from before a writer's first time. They are where its publisher has
+/// placed them, or else dated backward from its first estimate, or else from the first one of their
+/// boot. Without either, they follow the previous file of their series. `inputs` are sorted by
+/// source and file number.
 [[nodiscard]] Result<> assign_initial_times(std::span<const IdentifiedInput> inputs);
 
 /// Returns the same value for every input that is not a capture.

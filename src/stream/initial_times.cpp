@@ -28,7 +28,11 @@ void assign_first_estimates(std::span<const IdentifiedInput> inputs) {
         summary.boot_id.empty() ? "" : summary.boot_id + " host " + summary.host_name};
   };
   std::map<std::string, stamp_format::ReferencePoint> estimates;
+  std::map<std::string, stamp_format::ReferencePoint> placements;
   for (const IdentifiedInput& input : inputs) {
+    if (input.origin.placement.has_value()) {
+      placements.emplace(input.origin.series_writer_key, input.origin.placement.reference);
+    }
     const stamp_format::ReferencePoint& estimate = input.origin.first_estimate;
     for (const std::string& key : list_keys(input)) {
       if (estimate.has_value() && !key.empty()) {
@@ -38,6 +42,13 @@ void assign_first_estimates(std::span<const IdentifiedInput> inputs) {
     }
   }
   tbb::parallel_for(std::size_t{0}, inputs.size(), [&](std::size_t index) {
+    if (const auto entry = placements.find(inputs[index].origin.series_writer_key);
+        entry != placements.end()) {
+      if (entry->second.has_value()) {
+        inputs[index].reader->set_first_estimate(entry->second);
+      }
+      return;
+    }
     for (const std::string& key : list_keys(inputs[index])) {
       if (const auto entry = estimates.find(key); entry != estimates.end()) {
         inputs[index].reader->set_first_estimate(entry->second);
@@ -77,6 +88,12 @@ Result<> assign_initial_times(std::span<const IdentifiedInput> inputs) {
     for (const IdentifiedInput& input : inputs.subspan(begin_index, end_index - begin_index)) {
       input.reader->set_initial_time_ns(
           std::min(previous_ns.value_or(TimeSlice::kMinNs), next_ns.value_or(TimeSlice::kMaxNs)));
+    }
+  }
+  for (const IdentifiedInput& input : inputs) {
+    if (const std::int64_t time_ns = input.origin.placement.initial_time_ns;
+        time_ns != stamp_format::kNoTimeNs) {
+      input.reader->set_initial_time_ns(time_ns);
     }
   }
   return {};

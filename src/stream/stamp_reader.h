@@ -7,6 +7,7 @@
 
 #include "common/result.h"
 #include "stamp_format/payload.h"
+#include "stamp_format/writer_record.h"
 #include "stream/event_batch.h"
 #include "stream/event_refiner.h"
 #include "stream/input_file.h"
@@ -33,6 +34,7 @@ struct InputOrigin {
   std::string series_writer_key;
   bool is_series_continued = false;  ///< The writer was not closed when it finished the file.
   stamp_format::ReferencePoint first_estimate;  ///< Of the writer, if it had one by the file's end.
+  stamp_format::Placement placement;            ///< From the publisher of the file's directory.
   /// Of a capture: the time of its first packet.
   std::optional<std::int64_t> capture_start_ns;
   ByteRange

@@ -14,6 +14,7 @@ namespace curlew {
 
 inline constexpr std::int64_t kSecondNs = 1'000'000'000;
 inline constexpr std::int64_t kStartNs = 1'800'000'000 * kSecondNs;
+inline constexpr BootId kFirstBootId{1};
 
 constexpr std::int64_t get_time_ns(double seconds) {
   return kStartNs + static_cast<std::int64_t>(seconds * kSecondNs);
@@ -30,8 +31,10 @@ constexpr StreamInterval get_second(int second) {
 /// A writer without threads. Its destruction is like the death of its process.
 class ManualWriter : public FileSeries {
  public:
-  explicit ManualWriter(const std::filesystem::path& path, std::uint64_t max_file_size = 0)
-      : FileSeries(path.c_str(), {.max_file_size = max_file_size}, [] {}) {}
+  explicit ManualWriter(const std::filesystem::path& path, std::uint64_t max_file_size = 0,
+                        const BootId& boot_id = kFirstBootId)
+      : FileSeries(
+            path.c_str(), {.max_file_size = max_file_size}, [] {}, boot_id) {}
 
   /// `times_ns` maps event identifiers to times.
   void write_events(const std::map<std::uint64_t, std::int64_t>& times_ns,
@@ -49,6 +52,14 @@ class ManualWriter : public FileSeries {
   stamp_format::PayloadEncoder encoder_;
 };
 
+/// Writes one synced event in the middle of each second, with the second as its identifier.
+inline void write_seconds(ManualWriter& writer, int first, int last) {
+  for (int second = first; second <= last; ++second) {
+    writer.write_events({{second, get_time_ns(second + 0.5)}});
+    writer.record_progress(get_time_ns(second + 1.05));
+  }
+}
+
 /// A stamp directory with its publisher, and a merger's view of it.
 class PublishedDirectory : public testing::Test {
  protected:
@@ -60,13 +71,15 @@ class PublishedDirectory : public testing::Test {
 
   void restart_publisher(std::int64_t start_ns = kStartNs) {
     publisher_.reset();
-    publisher_ = StampPublisher::open(get_path(), {start_ns}).value();
+    publisher_ =
+        StampPublisher::open(get_path(), {start_ns, 0, stamp_format::compute_boot_key(boot_id_)})
+            .value();
   }
 
   PublicationReport publish(std::int64_t host_watermark_ns) {
     PublicationReport report;
     do {
-      report = publisher_->update_listing(host_watermark_ns).value();
+      report = publisher_->update_listing(host_watermark_ns, host_reference_).value();
     } while (report.has_backlog);
     return report;
   }
@@ -101,6 +114,18 @@ class PublishedDirectory : public testing::Test {
     return fetch_events(list_interval(interval), interval);
   }
 
+  std::vector<stamp_format::RecordedEvent> decode_block(const stamp_format::BlockHeader& header,
+                                                        stamp_format::Bytes payload) {
+    std::vector<stamp_format::RecordedEvent> events(header.event_count);
+    if (stamp_format::OpenBlock block; header.event_count > 0) {
+      EXPECT_EQ(decoder_.open_block(header, payload, block), stamp_format::DecodeStatus::kOk);
+      EXPECT_EQ(decoder_.decode_next(block, events), stamp_format::DecodeStatus::kOk);
+    }
+    return events;
+  }
+
+  BootId boot_id_ = kFirstBootId;
+  stamp_format::ReferencePoint host_reference_;
   TemporaryDirectory directory_;
   std::unique_ptr<StampPublisher> publisher_;
   std::unique_ptr<SourceSet> sources_ = SourceSet::create({get_path()}, {}).value();
@@ -117,11 +142,8 @@ class PublishedDirectory : public testing::Test {
         ADD_FAILURE() << range.file.name << " has no block at " << range.begin_offset + offset;
         break;
       }
-      if (stamp_format::OpenBlock block; header.event_count > 0) {
-        events.resize(events.size() + header.event_count);
-        EXPECT_EQ(decoder_.open_block(header, bytes.subspan(offset + sizeof header), block), kOk);
-        EXPECT_EQ(decoder_.decode_next(block, std::span(events).last(header.event_count)), kOk);
-      }
+      std::ranges::copy(decode_block(header, bytes.subspan(offset + sizeof header)),
+                        std::back_inserter(events));
     }
     return events;
   }

@@ -18,14 +18,6 @@ using testing::HasSubstr;
 using testing::IsEmpty;
 using PublisherTest = PublishedDirectory;
 
-/// Writes one synced event in the middle of each second, with the second as its identifier.
-void write_seconds(ManualWriter& writer, int first, int last) {
-  for (int second = first; second <= last; ++second) {
-    writer.write_events({{second, get_time_ns(second + 0.5)}});
-    writer.record_progress(get_time_ns(second + 1.05));
-  }
-}
-
 TEST_F(PublisherTest, ListsOnlySyncedBlocksOfALiveWriter) {
   ManualWriter writer(get_path("feed.stamps"));
   write_seconds(writer, 0, 0);
@@ -171,6 +163,16 @@ TEST_F(PublisherTest, WriterThatWasCreatedAndDeletedWhileThePublisherWasDownIsAG
   EXPECT_TRUE(list_interval(get_second(0)).is_complete(get_second(0)));
   EXPECT_TRUE(list_interval(get_second(2)).has_gap);
   EXPECT_TRUE(list_interval(get_second(7)).is_complete(get_second(7)));
+}
+
+TEST_F(PublisherTest, RemovesTheRegistrationWithTheLastIndexedFile) {
+  ManualWriter writer(get_path("feed.stamps"));
+  write_seconds(writer, 2, 3);
+  writer.finish_series();
+  publish(get_time_ns(5));
+  EXPECT_EQ(std::distance(std::filesystem::directory_iterator(get_path()), {}), 3);
+  std::filesystem::remove(get_path("feed.stamps"));
+  publish(get_time_ns(5));
   EXPECT_EQ(std::distance(std::filesystem::directory_iterator(get_path()), {}), 1);
 }
 
@@ -217,7 +219,8 @@ TEST_F(PublisherTest, WriterLocksItsFileWithoutASpareDescriptor) {
   const rlimit low_limit{static_cast<rlim_t>(max_number) + 1, limit.rlim_max};
   const std::filesystem::path path = get_path("feed.stamps");
   ASSERT_EQ(::setrlimit(RLIMIT_NOFILE, &low_limit), 0);
-  const StampOutputFile file(path, nullptr);
+  const WriterDirectory directory(path);
+  const StampOutputFile file(directory, nullptr);
   ASSERT_EQ(::setrlimit(RLIMIT_NOFILE, &limit), 0);
   struct flock range {};
   ASSERT_EQ(::fcntl(open_file(path, O_RDONLY).value().get(), F_OFD_GETLK, &range), 0);
@@ -429,7 +432,7 @@ TEST_F(PublisherTest, CounterEventsWaitForTheRefinedReferencePoint) {
 }
 
 TEST_F(PublisherTest, CounterEventsWithoutAnyEstimateAreListedAtTheHostsWatermark) {
-  ManualWriter writer(get_path("feed.stamps"));
+  ManualWriter writer(get_path("feed.stamps"), 0, BootId{7});
   writer.write_events({{7, 100 * kSecondNs}}, stamp_format::EventKind::kCounter);
   writer.finish_series();
   publish(get_time_ns(4.5));

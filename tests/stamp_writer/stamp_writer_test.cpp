@@ -94,12 +94,63 @@ TEST_F(StampWriterTest, ReportsEachRefusedEventToTheCallerAndInTheBlockOfTheNext
 TEST_F(StampWriterTest, DoesNotCountARetriedEventAsRefused) {
   ASSERT_FALSE(writer.create_file(path, {.buffer_event_count = 3, .refuses_when_full = true}));
   for (std::int64_t time_ns = 10; time_ns < 30; ++time_ns) {
-    while (time_ns < 20 ? append_time(time_ns) : writer.append_stamp(std::nullopt, time_ns)) {
+    while (append_time(time_ns)) {
       std::this_thread::yield();
     }
   }
   EXPECT_FALSE(writer.close_file());
   EXPECT_EQ(read_event_ids().size(), 20U);
+}
+
+TEST_F(StampWriterTest, CountsRefusedEventsWithOneIdentifierWithoutAFurtherCall) {
+  ASSERT_FALSE(writer.create_file(path, {.buffer_event_count = 3, .refuses_when_full = true}));
+  std::uint64_t refused_count = 0;
+  while (refused_count < 100) {
+    refused_count += writer.append_stamp(std::nullopt, 7) == std::errc::no_buffer_space ? 1 : 0;
+  }
+  EXPECT_TRUE(wait_until([&] {
+    const DecodedFile file = decode_path(path);
+    return !file.blocks.empty() &&
+           file.blocks.back().header.totals.refused_event_count == refused_count;
+  }));
+  EXPECT_FALSE(writer.append_stamp(std::nullopt, 7));
+  EXPECT_EQ(writer.close_file(), std::errc::no_buffer_space);
+}
+
+TEST_F(StampWriterTest, StaysInItsDirectoryWhenThePathNamesAnother) {
+  const std::filesystem::path& root = directory.get_path();
+  std::filesystem::create_directory(root / "current");
+  ASSERT_FALSE(writer.create_file(root / "current/a.stamps", {.max_file_size = 168}));
+  append_time(1);
+  ASSERT_FALSE(writer.flush_file());
+  std::filesystem::rename(root / "current", root / "old");
+  std::filesystem::create_directory(root / "current");
+  StampWriter other;
+  ASSERT_FALSE(other.create_file(root / "current/a.stamps", {.max_file_size = 168}));
+  append_time(2);
+  EXPECT_FALSE(writer.close_file());
+  EXPECT_TRUE(exists(root / "current/a.00000000.open.stamps"));
+  EXPECT_EQ(decode_path(root / "old/a.00000000.stamps").events.size(), 1U);
+  EXPECT_EQ(decode_path(root / "old/a.00000001.stamps").events.size(), 1U);
+}
+
+TEST_F(StampWriterTest, DoesNotPublishAnotherFileThatHasItsName) {
+  ASSERT_FALSE(writer.create_file(path, {.max_file_size = 1 << 20}));
+  std::filesystem::rename(directory.get_path() / "a.00000000.open.stamps",
+                          directory.get_path() / "moved");
+  directory.write_file("a.00000000.open.stamps", "other");
+  EXPECT_FALSE(writer.close_file());
+  EXPECT_THAT(list_names(), ElementsAre("a.00000000.open.stamps", "moved"));
+}
+
+TEST_F(StampWriterTest, ConfirmsNoEventOfAnUnlinkedOrTruncatedFile) {
+  for (const bool is_unlinked : {true, false}) {
+    ASSERT_FALSE(writer.create_file(path));
+    is_unlinked ? (void)std::filesystem::remove(path) : std::filesystem::resize_file(path, 0);
+    append_time(1);
+    EXPECT_EQ(writer.flush_file().value(), ESTALE);
+    EXPECT_EQ(writer.close_file().value(), ESTALE);
+  }
 }
 
 TEST_F(StampWriterTest, WaitsForTheDiskByDefault) {

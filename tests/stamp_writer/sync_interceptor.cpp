@@ -36,3 +36,6 @@ extern "C" int fsync(int descriptor) {
   errno = (*curlew::sync_handler)(descriptor);
   return errno == 0 ? 0 : -1;
 }
+
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
+extern "C" int fdatasync(int descriptor) { return fsync(descriptor); }

@@ -4,7 +4,8 @@
 
 namespace curlew {
 
-/// While it exists, `handler` replaces fsync(2) in every thread, and returns 0 or an error number.
+/// While it exists, `handler` replaces fsync(2) and fdatasync(2) in every thread, and returns 0 or
+/// an error number.
 class SyncInterceptor {
  public:
   explicit SyncInterceptor(std::function<int(int descriptor)> handler);

@@ -80,7 +80,7 @@ for thread_id in set(map(int, os.listdir("/proc/self/task"))) - {os.getpid()}:
 @pytest.mark.parametrize(
     ("name", "system_call", "stalled_path"),
     [
-        ("feed", "setxattr", None),
+        ("feed", "fsetxattr", None),
         ("feed", "openat", "feed.00000000.open"),
         ("a" * 240, "pwrite64", f".{'a' * 240}.next"),
     ],
@@ -92,7 +92,7 @@ def test_stalled_writer_does_not_reuse_an_archived_number(
     # The tracer delays the child's first such call, until the parent kills the tracer.
     options = [f"--trace={system_call}", f"--inject={system_call}:delay_enter=600s:when=1"]
     if stalled_path:
-        options += ["--trace-path", str(tmp_path / stalled_path)]
+        options += ["--trace-path", str(tmp_path / stalled_path), "--trace-path", stalled_path]
     child_script = f"""
 writer = curlew.StampWriter({name!r}, max_file_size=168)
 append_event(5)

@@ -52,7 +52,8 @@ Result<int> publish_directory(const PublishOptions& options, const GlobalOptions
       }
       const std::int64_t watermark_ns =
           (time_ns - options.delay.count()) / kWatermarkStepNs * kWatermarkStepNs;
-      CURLEW_ASSIGN_OR_RETURN(report, publisher->update_listing(watermark_ns));
+      CURLEW_ASSIGN_OR_RETURN(
+          report, publisher->update_listing(watermark_ns, converter.get_refined_reference()));
     }
     for (const std::string& warning : report.warnings) {
       if (std::ranges::find(previous_warnings, warning) == previous_warnings.end()) {

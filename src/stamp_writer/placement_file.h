@@ -1,0 +1,17 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "stamp_format/writer_record.h"
+
+namespace curlew {
+
+[[nodiscard]] std::string format_placement_name(std::uint64_t writer_id);
+
+/// Reads what the publisher of `directory` has chosen for a writer. Returns 0 or an error number,
+/// which is EBADMSG for a damaged file. Without a file, `placement` has no value.
+[[nodiscard]] int read_placement(const std::filesystem::path& directory, std::uint64_t writer_id,
+                                 stamp_format::Placement& placement);
+
+}  // namespace curlew

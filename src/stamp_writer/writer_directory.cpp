@@ -1,0 +1,91 @@
+#include "stamp_writer/writer_directory.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <cstdio>
+
+#include "stamp_format/file_name.h"
+#include "stamp_writer/errno_check.h"
+#include "stamp_writer/writer_registration.h"
+
+namespace curlew {
+
+WriterDirectory::WriterDirectory(const std::filesystem::path& writer_path)
+    : writer_name_(writer_path.filename()),
+      descriptor_(OwnedDescriptor::open_path(get_writer_directory(writer_path), O_RDONLY)),
+      is_readable_(!descriptor_.is_empty()) {
+  if (!is_readable_) {
+    check_call(errno == EACCES);
+    descriptor_ = OwnedDescriptor::open_path(get_writer_directory(writer_path), O_PATH);
+    check_call(!descriptor_.is_empty());
+  }
+}
+
+OwnedDescriptor WriterDirectory::open_file(const std::string& name, int flags) const {
+  return OwnedDescriptor::open_at(get_number(), name, flags);
+}
+
+std::optional<struct stat> WriterDirectory::find_name(const std::string& name) const {
+  struct stat status {};
+  if (::fstatat(get_number(), name.c_str(), &status, AT_SYMLINK_NOFOLLOW) == 0) {
+    return status;
+  }
+  check_call(errno == ENOENT);
+  return std::nullopt;
+}
+
+bool WriterDirectory::is_name_of_file(const std::string& name, const OwnedDescriptor& file) const {
+  struct stat status {};
+  check_call(::fstat(file.get_number(), &status) == 0);
+  const std::optional<struct stat> named = find_name(name);
+  return named && named->st_dev == status.st_dev && named->st_ino == status.st_ino;
+}
+
+void WriterDirectory::rename_file(const std::string& name, const std::string& new_name) const {
+  const int number = get_number();
+  if (::renameat2(number, name.c_str(), number, new_name.c_str(), RENAME_NOREPLACE) != 0) {
+    // NFS lacks the flag.
+    check_call(errno == EINVAL || errno == ENOSYS);
+    check_error_number(find_name(new_name) ? EEXIST : 0);
+    check_call(::renameat(number, name.c_str(), number, new_name.c_str()) == 0);
+  }
+}
+
+void WriterDirectory::remove_name(const std::string& name) const {
+  ::unlinkat(get_number(), name.c_str(), 0);
+}
+
+void WriterDirectory::sync_names() const {
+  // Some file systems cannot sync a directory.
+  check_call(!is_readable_ || ::fsync(get_number()) == 0 || errno == EINVAL);
+}
+
+// A mapping keeps the lock's open file description alive. Unlike a descriptor, it can be excluded
+// from fork(), so a child does not keep a dead writer's lock.
+LivenessLock::LivenessLock(const WriterDirectory& directory, const std::string& name,
+                           const OwnedDescriptor& file) {
+  struct flock range {};
+  range.l_type = F_WRLCK;
+  range.l_start = kWriterLockOffset;
+  range.l_len = 1;
+  OwnedDescriptor descriptor = directory.open_file(name, O_RDWR | O_NOFOLLOW);
+  mapping_address_ = ::mmap(nullptr, 1, PROT_NONE, MAP_PRIVATE, descriptor.get_number(), 0);
+  if (mapping_address_ != MAP_FAILED) {
+    ::madvise(mapping_address_, 1, MADV_DONTFORK);
+    ::fcntl(descriptor.get_number(), F_OFD_SETLK, &range);
+  }
+  descriptor.close_descriptor();
+  // This fails if the mapping has the lock. There is no mapping at the limit of open files, and on
+  // overlayfs it keeps only the underlying file alive, so the lock has ended with `descriptor`.
+  ::fcntl(file.get_number(), F_OFD_SETLK, &range);
+}
+
+LivenessLock::~LivenessLock() {
+  if (mapping_address_ != MAP_FAILED) {
+    ::munmap(mapping_address_, 1);
+  }
+}
+
+}  // namespace curlew

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <sys/stat.h>
+
+#include <filesystem>
+#include <optional>
+#include <string>
+
+#include "client/owned_descriptor.h"
+
+namespace curlew {
+
+/// The directory of one writer. Every name is relative to its descriptor, because its path may come
+/// to name another directory. Thread-safe. The functions throw std::system_error on a failure,
+/// unless they return errno.
+class WriterDirectory {
+ public:
+  explicit WriterDirectory(const std::filesystem::path& writer_path);
+
+  /// Returns the last component of the writer's path.
+  [[nodiscard]] const std::string& get_writer_name() const { return writer_name_; }
+  [[nodiscard]] int get_number() const { return descriptor_.get_number(); }
+  /// Without read permission, the descriptor permits no sync, lock, listing or attribute.
+  [[nodiscard]] bool is_readable() const { return is_readable_; }
+
+  /// On a failure, the result is empty and errno is set.
+  [[nodiscard]] OwnedDescriptor open_file(const std::string& name, int flags) const;
+  /// Returns std::nullopt only if nothing has the name. Follows no symbolic link.
+  [[nodiscard]] std::optional<struct stat> find_name(const std::string& name) const;
+  [[nodiscard]] bool is_name_of_file(const std::string& name, const OwnedDescriptor& file) const;
+  /// Fails if `new_name` exists.
+  void rename_file(const std::string& name, const std::string& new_name) const;
+  /// Ignores a failure.
+  void remove_name(const std::string& name) const;
+  void sync_names() const;
+
+ private:
+  std::string writer_name_;
+  OwnedDescriptor descriptor_;
+  bool is_readable_;
+};
+
+/// Shows other processes that a file's writer is alive, until the object or the process ends.
+class LivenessLock {
+ public:
+  /// `file` is open for writing, has the name `name`, and must outlive the object. Recording does
+  /// not depend on the lock, so a failure is ignored.
+  LivenessLock(const WriterDirectory& directory, const std::string& name,
+               const OwnedDescriptor& file);
+  LivenessLock(const LivenessLock&) = delete;
+  LivenessLock& operator=(const LivenessLock&) = delete;
+  ~LivenessLock();
+
+ private:
+  void* mapping_address_;
+};
+
+}  // namespace curlew

@@ -1,0 +1,289 @@
+// Which times are a gap after each fault of a writer or its files.
+
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "stamp_source/published_directory.h"
+#include "stamp_writer/sync_interceptor.h"
+#include "stamp_writer/writer_registration.h"
+
+namespace curlew {
+namespace {
+
+using std::filesystem::file_size;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class LossTest : public PublishedDirectory {
+ protected:
+  LossTest() { publish(kStartNs); }
+
+  [[nodiscard]] std::filesystem::path get_file_path(int number) const {
+    return get_path(fmt::format("feed.{:08}.stamps", number));
+  }
+
+  /// Each file has the event of one second, from second 0 on.
+  void write_series(int file_count) {
+    ManualWriter writer(get_path("feed.stamps"), 168);
+    write_seconds(writer, 0, file_count - 1);
+    writer.finish_series();
+  }
+
+  /// Leaves the registrations as a writer of release 0.6.0 does.
+  void erase_records() {
+    for (const auto& entry : std::filesystem::directory_iterator(get_path())) {
+      if (entry.path().filename().string().starts_with(kRegistrationPrefix)) {
+        resize_file(entry.path(), 0);
+      }
+    }
+  }
+
+  /// Publishes until second 20, and returns the seconds before it that are not complete.
+  std::vector<int> find_incomplete_seconds() {
+    // The publisher examines one page, and the losses, in every tenth update.
+    for (int update = 0; update < 21; ++update) {
+      publish(get_time_ns(20));
+    }
+    std::vector<int> seconds;
+    for (int second = 0; second < 20; ++second) {
+      if (!list_interval(get_second(second)).is_complete(get_second(second))) {
+        seconds.push_back(second);
+      }
+    }
+    return seconds;
+  }
+
+  void reboot_host() {
+    ++boot_id_[0];
+    restart_publisher();
+  }
+
+  TemporaryDirectory archive_;
+};
+
+TEST_F(LossTest, RemovedLastFilesAreAGapUntilTheyAreRestored) {
+  write_series(5);
+  for (const int number : {3, 4}) {
+    rename(get_file_path(number), archive_.get_path() / std::to_string(number));
+  }
+  EXPECT_THAT(find_incomplete_seconds(), ElementsAre(3, 4));
+  const std::uint64_t change_count = list_interval({}).version.late_change_count;
+  restart_publisher();
+  copy(archive_.get_path() / "3", get_file_path(3));
+  EXPECT_THAT(find_incomplete_seconds(), ElementsAre(4));
+  EXPECT_GT(list_interval({}).version.late_change_count, change_count);
+  copy(archive_.get_path() / "4", get_path("other name.stamps"));
+  EXPECT_THAT(find_incomplete_seconds(), IsEmpty());
+  EXPECT_THAT(fetch_events({kStartNs, get_time_ns(9)}), ElementsAre(0, 1, 2, 3, 4));
+}
+
+TEST_F(LossTest, WithoutRecordsALastBlockOfKind1RequiresTheNextFile) {
+  write_series(5);
+  erase_records();
+  for (const int number : {3, 4}) {
+    rename(get_file_path(number), archive_.get_path() / std::to_string(number));
+  }
+  EXPECT_THAT(find_incomplete_seconds(), testing::IsSupersetOf({3, 4}));
+  copy(archive_.get_path() / "3", get_file_path(3));
+  EXPECT_THAT(find_incomplete_seconds(), testing::Contains(4));
+  copy(archive_.get_path() / "4", get_file_path(4));
+  EXPECT_THAT(find_incomplete_seconds(), IsEmpty());
+  EXPECT_THAT(fetch_events({kStartNs, get_time_ns(9)}), ElementsAre(0, 1, 2, 3, 4));
+}
+
+TEST_F(LossTest, WithoutRecordsAFinalNameRequiresTheLastBlock) {
+  write_series(3);
+  erase_records();
+  resize_file(get_file_path(2), sizeof(stamp_format::FileHeader));
+  reboot_host();
+  EXPECT_THAT(find_incomplete_seconds(), testing::Contains(2));
+}
+
+TEST_F(LossTest, TruncatedFileWithoutRotationIsAGapThatOutlastsAReboot) {
+  std::uint64_t size = 0;
+  {
+    ManualWriter writer(get_path("feed.stamps"));
+    write_seconds(writer, 0, 2);
+    size = file_size(get_path("feed.stamps"));
+    writer.write_events({{3, get_time_ns(3.5)}, {4, get_time_ns(4.5)}});
+  }
+  resize_file(get_path("feed.stamps"), size);
+  EXPECT_THAT(find_incomplete_seconds(), ElementsAre(3, 4));
+  reboot_host();
+  EXPECT_THAT(find_incomplete_seconds(), ElementsAre(3, 4));
+}
+
+TEST_F(LossTest, PowerLossIsNoGapAndTheListingHasTheUnclosedWatermark) {
+  std::uint64_t size = 0;
+  {
+    ManualWriter writer(get_path("feed.stamps"));
+    write_seconds(writer, 0, 2);
+    size = file_size(get_path("feed.stamps"));
+    writer.write_events({{3, get_time_ns(3.5)}});
+    ManualWriter new_writer(get_path("new.stamps"));
+    new_writer.write_events({{4, get_time_ns(3.5)}});
+  }
+  resize_file(get_path("feed.stamps"), size + 9);
+  resize_file(get_path("new.stamps"), 0);
+  reboot_host();
+  EXPECT_THAT(find_incomplete_seconds(), IsEmpty());
+  EXPECT_THAT(list_interval({}).boots,
+              ElementsAre(HostBoot{1, kStartNs}, HostBoot{2, get_time_ns(20), get_time_ns(3.05)}));
+}
+
+TEST_F(LossTest, GapFollowsAMovedFileWhileItGrows) {
+  ManualWriter writer(get_path("feed.stamps"));
+  write_seconds(writer, 0, 1);
+  publish(get_time_ns(2));
+  rename(get_path("feed.stamps"), archive_.get_path() / "feed.stamps");
+  restart_publisher();
+  for (int second = 2; second < 6; ++second) {
+    write_seconds(writer, second, second);
+    publish(get_time_ns(second + 1));
+    EXPECT_EQ(list_interval({}).watermark_ns, get_time_ns(second + 1));
+  }
+  writer.record_progress(get_time_ns(21));
+  EXPECT_THAT(find_incomplete_seconds(), ElementsAre(2, 3, 4, 5));
+  EXPECT_EQ(list_interval(get_second(3)).losses.size(), 1U);
+  rename(archive_.get_path() / "feed.stamps", get_path("feed.stamps"));
+  EXPECT_THAT(find_incomplete_seconds(), IsEmpty());
+  EXPECT_EQ(fetch_events({kStartNs, get_time_ns(9)}).size(), 6U);
+}
+
+class DelayedWatermarkTest : public LossTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(DelayedWatermarkTest, GapCoversEveryEventOfARemovedFile) {
+  {
+    ManualWriter writer(get_path("feed.stamps"), 1 << 16);
+    std::uint64_t event_id = 0;
+    for (int second = 4; second < 16; ++second) {
+      // A large block begins the next file.
+      std::map<std::uint64_t, std::int64_t> events;
+      while (events.size() < (second % 4 == 0 ? 1950U : 1U)) {
+        events[event_id++] = get_time_ns(second + 0.5);
+      }
+      writer.write_events(events);
+      writer.record_progress(get_time_ns(second - 3));
+    }
+    writer.finish_series();
+  }
+  if (!GetParam()) {
+    erase_records();
+  }
+  remove(get_file_path(1));
+  EXPECT_THAT(find_incomplete_seconds(), testing::IsSupersetOf({8, 9, 10, 11}));
+  EXPECT_FALSE(list_interval(get_second(15)).has_gap);
+}
+
+INSTANTIATE_TEST_SUITE_P(HasRecords, DelayedWatermarkTest, testing::Bool());
+
+TEST_F(LossTest, LostLateEventIsALossInItsOldSlice) {
+  ManualWriter writer(get_path("feed.stamps"));
+  write_seconds(writer, 0, 8);
+  publish(get_time_ns(9));
+  writer.write_events({{100, get_time_ns(3.5)}});
+  writer.finish_series();
+  remove(get_path("feed.stamps"));
+  restart_publisher();
+  publish(get_time_ns(9));
+  EXPECT_EQ(list_interval(get_second(3)).losses.size(), 1U);
+  EXPECT_TRUE(list_interval({}).late_changes.at(0).interval.overlaps(get_second(3)));
+}
+
+TEST_F(LossTest, DamagedBlockWithoutEventsIsNoGap) {
+  ManualWriter writer(get_path("feed.stamps"));
+  write_seconds(writer, 0, 2);
+  const auto offset = static_cast<std::streamoff>(file_size(get_path("feed.stamps")));
+  write_seconds(writer, 3, 4);
+  writer.finish_series();
+  std::fstream(get_path("feed.stamps")).seekp(offset - 9) << "damage";
+  EXPECT_THAT(find_incomplete_seconds(), IsEmpty());
+}
+
+TEST_F(LossTest, RefusedEventsAreAGap) {
+  ManualWriter writer(get_path("feed.stamps"));
+  write_seconds(writer, 0, 3);
+  writer.set_current_time(get_time_ns(4.5));
+  writer.write_block({.totals = {.refused_event_count = 5}});
+  writer.finish_series();
+  EXPECT_THAT(find_incomplete_seconds(), ElementsAre(3, 4, 5));
+}
+
+TEST_F(LossTest, FailedSyncStopsTheWatermarkAndIsAGap) {
+  auto writer = std::make_unique<ManualWriter>(get_path("feed.stamps"));
+  write_seconds(*writer, 0, 2);
+  writer->set_current_time(get_time_ns(3.6));
+  {
+    int call_count = 0;
+    const SyncInterceptor interceptor([&](int) { return call_count++ == 0 ? EIO : 0; });
+    EXPECT_THROW(write_seconds(*writer, 3, 3), std::system_error);
+  }
+  EXPECT_THROW(writer->record_progress(get_time_ns(9)), std::system_error);
+  EXPECT_THROW(writer->finish_series(), std::system_error);
+  EXPECT_THAT(publish(get_time_ns(9)).warnings, ElementsAre(HasSubstr("has failed")));
+  EXPECT_EQ(list_interval({}).watermark_ns, get_time_ns(3));
+  writer.reset();
+  EXPECT_THAT(find_incomplete_seconds(), ElementsAre(3, 4));
+}
+
+TEST_F(LossTest, WriterRegistersAgainAtItsNextSync) {
+  {
+    std::filesystem::remove_all(get_path("curlew-index"));
+    ManualWriter writer(get_path("feed.stamps"));
+    restart_publisher();
+    publish(kStartNs);
+    write_seconds(writer, 0, 0);
+    publish(get_time_ns(1));
+    for (const auto& entry : std::filesystem::directory_iterator(get_path())) {
+      if (entry.path().filename().string().starts_with(kRegistrationPrefix)) {
+        remove(entry.path());
+      }
+    }
+    write_seconds(writer, 1, 2);
+  }
+  resize_file(get_path("feed.stamps"), file_size(get_path("feed.stamps")) - 120);
+  EXPECT_THAT(find_incomplete_seconds(), ElementsAre(2));
+}
+
+TEST_F(LossTest, HiddenNameIsRefusedOrHoldsTheWatermark) {
+  EXPECT_THROW(ManualWriter(get_path(".feed.stamps")), std::system_error);
+  EXPECT_THROW(ManualWriter(get_path(".stamps"), 168), std::system_error);
+  directory_.write_file("._feed.stamps", std::string(200, 'x'));
+  EXPECT_THAT(publish(get_time_ns(1)).warnings, IsEmpty());
+  const ManualWriter writer(archive_.get_path() / ".feed.stamps");
+  rename(archive_.get_path() / ".feed.stamps", get_path(".feed.stamps"));
+  EXPECT_THAT(publish(get_time_ns(5)).warnings, ElementsAre(HasSubstr(".feed.stamps")));
+  EXPECT_EQ(list_interval({}).watermark_ns, get_time_ns(1));
+}
+
+TEST_F(LossTest, ReindexingOfMergedFilesIsNoLossAndNoGapInLaterTimes) {
+  write_series(5);
+  publish(get_time_ns(9));
+  for (int number = 0; number < 5; ++number) {
+    rename(get_file_path(number), archive_.get_path() / std::to_string(number));
+  }
+  publish(get_time_ns(9));
+  copy(archive_.get_path() / "2", get_file_path(2));
+  publish(get_time_ns(15));
+  remove(get_path("curlew-index/checkpoint"));
+  restart_publisher();
+  EXPECT_THAT(find_incomplete_seconds(), IsEmpty());
+}
+
+TEST_F(LossTest, ManyLossesAreUnitedAndStayLosses) {
+  constexpr int kFileCount = 2 * kMaxLossCount;
+  write_series(kFileCount);
+  for (int number = 0; number < kFileCount - 1; ++number) {
+    remove(get_file_path(number));
+  }
+  publish(get_time_ns(kFileCount));
+  EXPECT_EQ(list_interval({kStartNs, get_time_ns(kFileCount)}).losses.size(), kMaxLossCount);
+  for (int second = 0; second < kFileCount; ++second) {
+    EXPECT_EQ(list_interval(get_second(second)).losses.empty(), second == kFileCount - 1);
+  }
+}
+
+}  // namespace
+}  // namespace curlew
