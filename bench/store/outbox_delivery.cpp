@@ -24,8 +24,11 @@ class OutboxDelivery {
       return {};
     }
     count_replica(*store);
+    has_node_archive_ = has_node_archive_ || store->is_node_archive();
+    has_server_ = has_server_ || (source.is_remote() && !store->is_empty());
     std::optional<BatchKey> refused_header;
     for (const auto& [key, references] : list_copies(*store)) {
+      listed_keys_.insert(key);
       if (refused_header == get_header_key(key)) {
         continue;
       }
@@ -58,9 +61,21 @@ class OutboxDelivery {
                        replicated_stores_.store_names)
                        .value());
     }
+    if (has_node_archive_ && !has_server_) {
+      report_error({ErrorKind::kBadInput,
+                    "the sources may lack batches, because a node's archive lags behind its "
+                    "server; give the server's URL too"});
+    }
+    for (const Error& gap :
+         find_sequence_gaps(std::vector(listed_keys_.begin(), listed_keys_.end()))) {
+      report_error(gap);
+    }
     if (targets_.size() > 1) {
-      if (auto stores = StoreSet::open_stores(targets_, {.waits_for_every_store = false})) {
+      if (auto stores = StoreSet::open_stores(
+              targets_, {.waits_for_every_store = false, .admits_filled_stores = true})) {
         stores->repair_stores();
+        stores->confirm_membership(/*ends_doubt=*/report_.error_count == 0 &&
+                                   report_.batch_count > 0);
       }
     }
     return report_;
@@ -76,14 +91,19 @@ class OutboxDelivery {
 
   /// A run that was committed to several stores is whole only in their union.
   void count_replica(ResultStore& store) {
-    const Result<RunStores> stores = store.read_largest_store_set();
-    if (!stores) {
-      report_error(stores.error());
-    } else if (stores->store_count > 1) {
+    const Result<StoreMembership> membership = store.read_membership();
+    if (!membership) {
+      report_error(membership.error());
+      return;
+    }
+    if (membership->may_lack_batches) {
+      report_error(
+          {ErrorKind::kBadInput,
+           store.get_name() + " may lack batches, because a majority of its set were empty"});
+    }
+    if (const RunStores stores = membership->get_largest_set(); stores.store_count > 1) {
       replica_ids_.insert(store.get_store_id());
-      if (stores->store_count > replicated_stores_.store_count) {
-        replicated_stores_ = *stores;
-      }
+      replicated_stores_ = std::max(replicated_stores_, stores);
     }
   }
 
@@ -156,6 +176,9 @@ class OutboxDelivery {
   std::optional<BatchSender> sender_;
   std::set<std::string> replica_ids_;
   RunStores replicated_stores_;
+  std::set<BatchKey> listed_keys_;
+  bool has_node_archive_ = false;
+  bool has_server_ = false;
   DeliveryReport report_;
 };
 
@@ -163,7 +186,7 @@ class OutboxDelivery {
 
 Result<DeliveryReport> deliver_outboxes(const StoreLocations& sources,
                                         const StoreLocations& targets, Duration timeout) {
-  CURLEW_RETURN_IF_ERROR(StoreSet::check_new_files(targets));
+  CURLEW_RETURN_IF_ERROR(StoreSet::prepare_writing(targets, /*admits_filled_stores=*/true));
   OutboxDelivery delivery(targets, timeout);
   for (const StoreLocation& source : sources) {
     CURLEW_RETURN_IF_ERROR(delivery.deliver_store(source));

@@ -35,6 +35,11 @@ SqlStatement make_insert_statement(const Batch& batch, std::uint32_t copy_index)
        batch.checksum, batch.payload}};
 }
 
+SqlStatement make_membership_statement(const std::string& run_id, const RunStores& stores) {
+  return {"INSERT INTO curlew_run_stores VALUES ($1, $2, $3) ON CONFLICT DO NOTHING",
+          {run_id, static_cast<std::int64_t>(stores.store_count), stores.store_names}};
+}
+
 /// Returns 0 for a damaged column, which then fails the checksum.
 std::uint32_t parse_column(const std::string& text) {
   return parse_integer<std::uint32_t>(text).value_or(0);
@@ -146,9 +151,7 @@ Result<> ResultStore::commit_batches(std::span<const Batch> batches, const RunSt
   std::set<std::string> run_ids;
   for (const Batch& batch : batches) {
     if (stores.store_count > 1 && run_ids.insert(batch.key.run_id).second) {
-      statements.push_back(
-          {"INSERT INTO curlew_run_stores VALUES ($1, $2, $3) ON CONFLICT DO NOTHING",
-           {batch.key.run_id, static_cast<std::int64_t>(stores.store_count), stores.store_names}});
+      statements.push_back(make_membership_statement(batch.key.run_id, stores));
     }
   }
   for (const Batch& batch : batches) {
@@ -351,23 +354,38 @@ Result<std::set<std::uint32_t>> ResultStore::list_finished_shards(const std::str
   return shard_indexes;
 }
 
-Result<RunStores> ResultStore::read_largest_store_set() {
+Result<StoreMembership> ResultStore::read_membership() {
+  StoreMembership membership;
   if (layout_ != StoreLayout::kCurrent) {
-    return {};
+    return membership;
   }
-  CURLEW_ASSIGN_OR_RETURN(const std::vector<SqlRow> rows,
-                          run_query("SELECT store_count, store_names FROM curlew_run_stores"
-                                    " ORDER BY store_count DESC, run_id DESC LIMIT 1"));
-  if (rows.empty()) {
-    return {};
+  CURLEW_ASSIGN_OR_RETURN(
+      const std::vector<SqlRow> rows,
+      run_query("SELECT DISTINCT store_count, store_names FROM curlew_run_stores"));
+  for (const SqlRow& row : rows) {
+    // The row has no checksum, and a repair would copy a damaged count to intact stores.
+    const RunStores stores{parse_column(row[0]), row[1]};
+    if (stores.store_count > count_names(stores.store_names)) {
+      return make_input_error("{}: curlew_run_stores is damaged: store_count is {} for \"{}\"",
+                              name_, stores.store_count, stores.store_names);
+    }
+    if (stores == RunStores{}) {
+      membership.may_lack_batches = true;
+    } else {
+      membership.store_sets.insert(stores);
+    }
   }
-  // The row has no checksum, and a repair would copy a damaged count to intact stores.
-  const RunStores stores{parse_column(rows[0][0]), rows[0][1]};
-  if (stores.store_count > count_names(stores.store_names)) {
-    return make_input_error("{}: curlew_run_stores is damaged: store_count is {} for \"{}\"", name_,
-                            stores.store_count, stores.store_names);
-  }
-  return stores;
+  return membership;
+}
+
+Result<> ResultStore::commit_membership(const RunStores& stores, bool may_lack_batches) {
+  const std::array statements{
+      make_membership_statement(":" + generate_random_id(), stores),
+      may_lack_batches ? make_membership_statement("", {})
+                       : SqlStatement{"DELETE FROM curlew_run_stores WHERE run_id = ''"}};
+  return connection_->commit_transaction(statements)
+      .map([](const auto&) {})
+      .map_error(std::bind_front(&ResultStore::add_name_to_error, this));
 }
 
 Result<> ResultStore::check_integrity() {

@@ -34,6 +34,20 @@ struct SequenceRange {
 struct RunStores {
   std::size_t store_count = 0;
   std::string store_names;
+
+  auto operator<=>(const RunStores&) const = default;
+};
+
+/// What a store has recorded about the sets that it is a member of.
+struct StoreMembership {
+  std::set<RunStores> store_sets;
+  /// A majority of its set was empty at once, and nothing has been delivered since.
+  bool may_lack_batches = false;
+
+  /// Returns no store if it was only used by itself.
+  [[nodiscard]] RunStores get_largest_set() const {
+    return store_sets.empty() ? RunStores{} : *store_sets.rbegin();
+  }
 };
 
 /// Names each SQLite file by its absolute path.
@@ -77,8 +91,9 @@ class ResultStore {
 
   [[nodiscard]] Result<std::set<std::uint32_t>> list_finished_shards(const std::string& run_id);
 
-  /// Returns the largest set that any run here was committed to, or no store if that is only this.
-  [[nodiscard]] Result<RunStores> read_largest_store_set();
+  [[nodiscard]] Result<StoreMembership> read_membership();
+  /// Adds `stores` to its sets, and replaces StoreMembership::may_lack_batches.
+  [[nodiscard]] Result<> commit_membership(const RunStores& stores, bool may_lack_batches);
 
   /// Fails if a SQLite file's structure is damaged, so that the lists may omit batches.
   [[nodiscard]] Result<> check_integrity();
@@ -89,6 +104,8 @@ class ResultStore {
 
   /// Returns true if no writer has created the tables.
   [[nodiscard]] bool is_empty() const { return layout_ == StoreLayout::kEmpty; }
+
+  [[nodiscard]] bool is_node_archive() const { return layout_ == StoreLayout::kNodeArchive; }
 
   /// Returns the store's random identifier. It is empty until a writer has opened the store.
   [[nodiscard]] const std::string& get_store_id() const { return store_id_; }

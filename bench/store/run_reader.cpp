@@ -198,14 +198,17 @@ Result<ScoredRun> read_run(StoreSet& stores, const std::string& run_id,
 }
 
 /// Returns the ids of the `run_count` runs that started last, oldest first. A run with no intact
-/// header is logged and omitted.
-std::vector<std::string> find_latest_runs(StoreSet& stores, std::size_t run_count) {
+/// header is logged and omitted. It may be one of them, so it sets `completeness`.
+std::vector<std::string> find_latest_runs(StoreSet& stores, std::size_t run_count,
+                                          Result<>& completeness) {
   std::vector<std::pair<UnixTime, std::string>> starts;
   for (const std::string& run_id : stores.list_run_ids()) {
     if (const auto header = read_header(stores, stores.list_batch_keys(run_id))) {
       starts.emplace_back(header->start_time, run_id);
     } else {
       print_log_line(make_header_failure(stores, run_id).value().message);
+      completeness =
+          make_failure("the read may lack batches, because run {} has no header", run_id);
     }
   }
   std::ranges::sort(starts);
@@ -217,11 +220,11 @@ std::vector<std::string> find_latest_runs(StoreSet& stores, std::size_t run_coun
 }
 
 Result<std::vector<ScoredRun>> score_runs(StoreSet& stores, const RunSelection& selection,
-                                          const ShardDelivery& delivery) {
+                                          const ShardDelivery& delivery, Result<>& completeness) {
   std::vector<ScoredRun> runs;
-  for (const std::string& run_id : selection.run_ids.empty()
-                                       ? find_latest_runs(stores, selection.latest_count)
-                                       : selection.run_ids) {
+  for (const std::string& run_id :
+       selection.run_ids.empty() ? find_latest_runs(stores, selection.latest_count, completeness)
+                                 : selection.run_ids) {
     CURLEW_ASSIGN_OR_RETURN(ScoredRun run, read_run(stores, run_id, delivery));
     runs.push_back(std::move(run));
   }
@@ -241,9 +244,10 @@ Result<StoredRuns> attempt_read(const StoreLocations& locations, const RunSelect
           {.run_ids = locations.size() == 1 ? selection.run_ids : std::vector<std::string>{},
            .waits_for_every_store = waits_for_every_store}));
   stores.repair_stores();
-  Result<std::vector<ScoredRun>> runs = score_runs(stores, selection, delivery);
+  Result<> header_check;
+  Result<std::vector<ScoredRun>> runs = score_runs(stores, selection, delivery, header_check);
   stores.flush_repairs();
-  const Result<> completeness = stores.check_completeness();
+  const Result<> completeness = stores.check_completeness().and_then([&] { return header_check; });
   if (!runs) {
     return completeness
                ? tl::unexpected(runs.error())

@@ -230,7 +230,7 @@ Result<std::unique_ptr<RunRecorder>> open_run_recorder(const RecorderOptions& op
     return make_input_error("the shard index must be less than {}, got {}", shard_count,
                             options.shard_index);
   }
-  CURLEW_RETURN_IF_ERROR(StoreSet::check_new_files(locations));
+  CURLEW_RETURN_IF_ERROR(StoreSet::prepare_writing(locations));
   const BatchKey header_key{
       .run_id = run_id, .shard_index = options.shard_index, .start_id = generate_random_id()};
   auto recorder = std::make_unique<ShardRecorder>(

@@ -34,24 +34,13 @@ StoreSet::StoreSet(const StoreLocations& locations, const Options& options)
   }
 }
 
-Result<> StoreSet::check_new_files(const StoreLocations& locations) {
-  if (locations.size() == 1 || std::ranges::none_of(locations, is_absent_file)) {
-    return {};
-  }
-  const Options options{.waits_for_every_store = false};
-  StoreSet stores(locations, options);
-  stores.open_members(options);
-  return stores.check_empty_stores();
-}
-
 Result<StoreSet> StoreSet::open_stores(const StoreLocations& locations, const Options& options) {
-  StoreSet stores(locations, options);
-  stores.open_members(options);
+  StoreSet stores = read_members(locations, options);
   if (std::ranges::none_of(stores.members_, [](auto& member) { return bool{member.reader}; })) {
     return tl::unexpected(stores.join_read_errors());
   }
   CURLEW_RETURN_IF_ERROR(stores.check_aliases());
-  CURLEW_RETURN_IF_ERROR(stores.check_empty_stores());
+  CURLEW_RETURN_IF_ERROR(stores.check_members(options.admits_filled_stores));
   for (const Member& member : stores.members_) {
     for (const auto& [header_key, range] : member.starts) {
       stores.header_keys_.insert(header_key);
@@ -115,10 +104,10 @@ Result<> StoreSet::list_starts(Member& member, const std::vector<std::string>& r
     }
     member.starts.merge(*starts);
   }
-  if (auto stores = log_check.and_then([&] { return member.reader->read_largest_store_set(); })) {
-    member.recorded_stores = std::move(*stores);
+  if (auto membership = log_check.and_then([&] { return member.reader->read_membership(); })) {
+    member.membership = std::move(*membership);
   } else {
-    member.read_error = stores.error();  // The batches remain readable.
+    member.read_error = membership.error();  // The batches remain readable.
   }
   return {};
 }
@@ -126,42 +115,15 @@ Result<> StoreSet::list_starts(Member& member, const std::vector<std::string>& r
 Result<> StoreSet::check_aliases() const {
   std::map<std::string, const StoreLocation*> locations;
   for (const Member& member : members_) {
-    if (member.reader && !member.reader->get_store_id().empty()) {
-      const auto [entry, is_new] =
-          locations.emplace(member.reader->get_store_id(), &member.location);
+    if (const std::optional<ResultStore>& store = member.writer ? member.writer : member.reader;
+        store && !store->get_store_id().empty()) {
+      const auto [entry, is_new] = locations.emplace(store->get_store_id(), &member.location);
       if (!is_new) {
         return tl::unexpected(make_alias_error(*entry->second, member.location));
       }
     }
   }
   return {};
-}
-
-// An empty store stands for one that has lost its data only under that store's name. Otherwise a
-// mistyped name would replace a store that has batches.
-Result<> StoreSet::check_empty_stores() const {
-  StoreLocations new_stores;
-  RunStores recorded_stores;
-  for (const Member& member : members_) {
-    const auto has_recorded_member = [&](const Member& other) {
-      return has_store(other.recorded_stores, member.location);
-    };
-    if ((member.is_absent || (member.reader && member.reader->is_empty())) &&
-        std::ranges::none_of(members_, has_recorded_member)) {
-      new_stores.push_back(member.location);
-    }
-    if (member.recorded_stores.store_count > recorded_stores.store_count) {
-      recorded_stores = member.recorded_stores;
-    }
-  }
-  if (new_stores.empty() || members_.size() - new_stores.size() >= recorded_stores.store_count) {
-    return {};
-  }
-  return make_input_error(
-      "--results: {} is empty, and is none of the recorded stores: {}. Correct the name. To "
-      "replace a lost store by it, first run `curlew-bench results deliver` from the other stores "
-      "to it",
-      new_stores.front().get_name(), recorded_stores.store_names);
 }
 
 std::vector<std::string> StoreSet::list_run_ids() const {
@@ -294,27 +256,35 @@ void StoreSet::commit_queued_batches(Member& member) {
   }
   // Two repairs that lock their rows in the same order cannot deadlock.
   std::ranges::sort(batches, {}, &Batch::key);
-  const auto commit_batches = [&]() -> Result<> {
+  if (write_to_member(member, [&](ResultStore& store) {
+        return store.commit_batches(batches, get_largest_store_set());
+      })) {
+    member.copied_count += std::ssize(batches);
+  }
+}
+
+bool StoreSet::write_to_member(Member& member, const std::function<Result<>(ResultStore&)>& write) {
+  const auto attempt_write = [&]() -> Result<> {
     if (!member.writer) {
       CURLEW_ASSIGN_OR_RETURN(
           member.writer,
           ResultStore::open_store(member.location, StoreAccess::kWrite, stop_token_));
     }
-    return member.writer->commit_batches(batches, get_largest_store_set());
+    // An empty store had no identifier when the set was opened.
+    return check_aliases().and_then([&] { return write(*member.writer); });
   };
   // The first attempt fails if another process creates the tables at the same time.
-  Result<> outcome = commit_batches();
+  Result<> outcome = attempt_write();
   if (!outcome && !member.writer) {
-    outcome = commit_batches();
+    outcome = attempt_write();
   }
-  if (outcome) {
-    member.copied_count += std::ssize(batches);
-  } else {
+  if (!outcome) {
     member.write_error = outcome.error();
     if (!stop_token_.stop_requested()) {
       print_log_line("not repaired: " + outcome.error().message);
     }
   }
+  return outcome.has_value();
 }
 
 bool StoreSet::has_equal_copies(const BatchKey& header_key) const {
@@ -350,6 +320,7 @@ void StoreSet::repair_run(const std::string& run_id) {
 }
 
 void StoreSet::repair_stores() {
+  record_possible_loss();
   std::set<std::string> run_ids;
   for (const BatchKey& header_key : header_keys_) {
     if (!has_equal_copies(header_key)) {
@@ -372,6 +343,7 @@ void StoreSet::flush_repairs() {
                                  member.location.get_name()));
     }
   }
+  record_membership();
 }
 
 StoreLocations StoreSet::list_stores_with_key(const BatchKey& key) const {
@@ -387,8 +359,14 @@ StoreLocations StoreSet::list_stores_with_key(const BatchKey& key) const {
 Result<std::int64_t> StoreSet::scrub_stores() {
   std::int64_t batch_count = 0;
   std::int64_t damaged_count = 0;
+  record_possible_loss();
   for (const std::string& run_id : list_run_ids()) {
-    for (const BatchKey& key : list_batch_keys(run_id)) {
+    const std::vector<BatchKey> keys = list_batch_keys(run_id);
+    for (const Error& gap : find_sequence_gaps(keys)) {
+      print_log_line(gap.message);
+      ++damaged_count;
+    }
+    for (const BatchKey& key : keys) {
       ++batch_count;
       if (!read_batch(key)) {
         print_log_line(fmt::format("{} is damaged in every store that has it: {}",
@@ -398,6 +376,7 @@ Result<std::int64_t> StoreSet::scrub_stores() {
     }
   }
   flush_repairs();
+  CURLEW_RETURN_IF_ERROR(check_aliases());
   for (Member& member : members_) {
     if (member.write_error) {
       return make_failure("{}", member.write_error->message);
@@ -415,37 +394,24 @@ Result<std::int64_t> StoreSet::scrub_stores() {
 
 Result<> StoreSet::check_completeness() const {
   constexpr std::string_view kPrefix = "the read may lack batches";
-  std::size_t empty_count = 0;
   for (const Member& member : members_) {
     // A file that a repair could create was an empty store.
     if (member.read_error && !(member.is_absent && member.writer)) {
       return make_failure("{}, because it needs every store: {}", kPrefix,
                           member.read_error->message);
     }
-    empty_count += !member.reader || member.reader->is_empty() ? 1 : 0;
   }
   const RunStores stores = get_largest_store_set();
   if (stores.store_count > members_.size()) {
     return make_failure("{}, because --results names {} of the {} stores of a run: {}", kPrefix,
                         members_.size(), stores.store_count, stores.store_names);
   }
-  const bool was_replicated = std::ranges::any_of(
-      members_, [](const Member& member) { return member.recorded_stores.store_count > 1; });
-  if (was_replicated && empty_count >= get_majority(members_.size())) {
-    return make_failure("{}, because {} of the {} stores were empty; deliver the outboxes", kPrefix,
-                        empty_count, members_.size());
+  if (may_lack_batches_) {
+    return make_failure(
+        "{}, because a majority of the stores were empty; deliver the outboxes or a backup",
+        kPrefix);
   }
   return {};
-}
-
-RunStores StoreSet::get_largest_store_set() const {
-  RunStores stores = run_stores_;
-  for (const Member& member : members_) {
-    if (member.recorded_stores.store_count > stores.store_count) {
-      stores = member.recorded_stores;
-    }
-  }
-  return stores;
 }
 
 Error StoreSet::join_read_errors() const {
@@ -459,6 +425,22 @@ Error StoreSet::join_read_errors() const {
     }
   }
   return joined;
+}
+
+std::vector<Error> find_sequence_gaps(std::span<const BatchKey> keys) {
+  std::vector<Error> gaps;
+  BatchKey expected;
+  for (const BatchKey& key : keys) {
+    if (get_header_key(key) != get_header_key(expected)) {
+      expected = get_header_key(key);
+    }
+    if (key != expected) {
+      gaps.push_back({ErrorKind::kBadInput, fmt::format("{} is lost, and so is each before {}",
+                                                        describe_batch(expected), key.sequence)});
+    }
+    expected.sequence = key.sequence + 1;
+  }
+  return gaps;
 }
 
 }  // namespace curlew

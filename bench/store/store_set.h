@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <optional>
 #include <set>
@@ -25,16 +26,23 @@ class StoreSet {
     /// If false, a store that takes kStragglerTimeout longer to connect than a majority is left
     /// out.
     bool waits_for_every_store = true;
+    /// Lets a store with batches replace a member, as a delivery to the new set does.
+    bool admits_filled_stores = false;
     std::stop_token stop_token;
   };
 
   /// Lists the runs of all stores concurrently. Fails if none is readable, if two are aliases, or
-  /// if an empty store under a new name would replace a store that a run has recorded.
+  /// if a store that has not joined the set would replace a member.
   [[nodiscard]] static Result<StoreSet> open_stores(const StoreLocations& locations,
                                                     const Options& options);
 
-  /// Applies the last of these checks for a writer. It opens nothing if every SQLite file exists.
-  [[nodiscard]] static Result<> check_new_files(const StoreLocations& locations);
+  /// Precedes a writer's first commit, which would erase the evidence of empty and foreign stores.
+  /// Applies the last of these checks.
+  [[nodiscard]] static Result<> prepare_writing(const StoreLocations& locations,
+                                                bool admits_filled_stores = false);
+
+  /// Makes each store a member of the set, and with `ends_doubt` resets `may_lack_batches`.
+  void confirm_membership(bool ends_doubt);
 
   [[nodiscard]] const std::string& get_name() const { return run_stores_.store_names; }
 
@@ -77,7 +85,7 @@ class StoreSet {
     std::optional<ResultStore> reader;
     std::optional<Error> read_error;
     bool is_absent = false;
-    RunStores recorded_stores;
+    StoreMembership membership;
     std::map<BatchKey, SequenceRange> starts;
     /// The copies of the run `listed_run_id_`, in the order of their keys.
     std::vector<BatchReference> references;
@@ -88,10 +96,13 @@ class StoreSet {
     std::vector<Batch> queued_batches;
     std::size_t queued_bytes = 0;
     std::int64_t copied_count = 0;
+
+    [[nodiscard]] bool is_empty() const { return is_absent || (reader && reader->is_empty()); }
   };
 
   StoreSet(const StoreLocations& locations, const Options& options);
 
+  static StoreSet read_members(const StoreLocations& locations, const Options& options);
   void open_members(const Options& options);
   static Result<> list_starts(Member& member, const std::vector<std::string>& run_ids);
   void list_references(const std::string& run_id);
@@ -99,7 +110,14 @@ class StoreSet {
   StoreLocations list_stores_with_key(const BatchKey& key) const;
   void repair_run(const std::string& run_id);
   Result<> check_aliases() const;
-  Result<> check_empty_stores() const;
+  Result<> check_members(bool admits_filled_stores) const;
+  std::vector<const Member*> list_related_members(const Member& first) const;
+  bool has_empty_majority() const;
+  void record_possible_loss();
+  void record_membership();
+  void commit_membership(Member& member, bool may_lack_batches);
+  /// Returns whether `write` has succeeded. After a failure, the store gets no further write.
+  bool write_to_member(Member& member, const std::function<Result<>(ResultStore&)>& write);
   static std::optional<Batch> read_intact_copy(Member& member, const BatchKey& key);
   static bool is_repairable(const Member& member);
   void commit_queued_batches(Member& member);
@@ -109,10 +127,14 @@ class StoreSet {
   RunStores run_stores_;
   std::stop_token stop_token_;
   std::vector<Member> members_;
+  bool may_lack_batches_ = false;  ///< As of the opening; see StoreMembership.
   std::set<BatchKey> header_keys_;
   std::optional<std::string> listed_run_id_;
   /// The headers of shards with different contents under one key, which needs an empty start id.
   std::set<BatchKey> conflicting_headers_;
 };
+
+/// Returns an error for each start whose sequence numbers in `keys`, which are sorted, have a gap.
+[[nodiscard]] std::vector<Error> find_sequence_gaps(std::span<const BatchKey> keys);
 
 }  // namespace curlew

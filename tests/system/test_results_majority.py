@@ -253,6 +253,10 @@ def test_empty_store_under_a_new_name_replaces_no_recorded_store(tmp_path: Path)
 
     # A replacement is filled explicitly, and further stores need nothing.
     run_bench(tmp_path, "results", "deliver", "a.db", "b.db", "--results=x.db", exit_code=2)
+    assert "x.db is none of" in run_bench(
+        tmp_path, "results", "list", *mistyped_options, exit_code=2
+    )
+    run_bench(tmp_path, "results", "deliver", "x.db", *mistyped_options)
     assert show_run(tmp_path, *mistyped_options, "--results=y.db") == second_score
     assert read_sqlite_batches(tmp_path / "y.db") == read_sqlite_batches(tmp_path / "a.db")
 

@@ -97,7 +97,9 @@ def test_replicated_store_migrates_whole(cluster: Cluster, tmp_path: Path, sourc
             archive.execute("DELETE FROM rows WHERE CAST(identity AS TEXT) LIKE '%, 0, 2], %'")
     names = {"url": [old_url], "archive": [ARCHIVE_NAME], "both": [old_url, ARCHIVE_NAME]}[sources]
 
-    run_bench(tmp_path, "results", "deliver", *names, *cluster.options)
+    arguments = ("results", "deliver", *names, *cluster.options)
+    output = run_bench(tmp_path, *arguments, exit_code=2 if sources == "archive" else 0)
+    assert ("a node's archive lags" in output) == (sources == "archive")
     assert list_runs(tmp_path, *cluster.options) == list_fixture_runs(tmp_path)
     for url in cluster.urls:
         assert set(run_query(url, SELECT_BATCHES)) == read_fixture_batches(tmp_path)

@@ -1,0 +1,92 @@
+"""A read, a repair or a backup succeeds only with every member and every sequence number."""
+
+import contextlib
+import sqlite3
+from pathlib import Path
+
+import pytest
+from postgres_nodes import Cluster
+from programs import run_program
+from recorded_runs import record_run, run_bench, show_run, start_recording
+from test_results_majority import assert_read_may_lack_batches
+
+STORES = ["a.db", "b.db", "c.db"]
+OPTIONS = [f"--results={name}" for name in STORES]
+
+
+def change_rows(path: Path, statement: str) -> None:
+    with contextlib.closing(sqlite3.connect(path)) as database, database:
+        database.execute(statement)
+
+
+@pytest.mark.parametrize("name", ["backup.db", "other.db"])
+def test_store_that_has_not_joined_replaces_no_member(tmp_path: Path, name: str) -> None:
+    record_run(tmp_path, "run", *OPTIONS)
+    run_bench(tmp_path, "results", "deliver", *STORES, "--results=backup.db")
+    record_run(tmp_path, "other", "--results=other.db", "--results=other2.db")
+    contents = (tmp_path / name).read_bytes()
+    options = (OPTIONS[0], f"--results={name}", OPTIONS[2])
+    for command in ("list", "show", "repair"):
+        errors = run_bench(tmp_path, "results", command, *options, exit_code=2)
+        assert "none of the recorded stores" in errors
+    with start_recording(tmp_path, "refused", *options) as recording:
+        assert recording.process.wait(60) == 2
+    assert (tmp_path / name).read_bytes() == contents
+
+
+def test_first_store_learns_of_the_added_ones(tmp_path: Path) -> None:
+    record_run(tmp_path, "run", OPTIONS[0])
+    run_bench(tmp_path, "results", "repair", *OPTIONS)
+    run_bench(tmp_path, "results", "deliver", *STORES, "--results=backup.db")
+    assert_read_may_lack_batches(tmp_path, "results", "list", OPTIONS[0])
+
+
+@pytest.mark.parametrize("first_command", ["list", "repair", "run"])
+def test_loss_of_a_majority_is_reported_until_a_delivery(
+    tmp_path: Path, first_command: str
+) -> None:
+    score = record_run(tmp_path, "run", *OPTIONS, "--outbox-dir=.")
+    for name in STORES[:2]:
+        (tmp_path / name).unlink()
+    if first_command == "run":
+        record_run(tmp_path, "later", *OPTIONS)
+    else:
+        assert_read_may_lack_batches(tmp_path, "results", first_command, *OPTIONS)
+    (tmp_path / STORES[2]).unlink()
+    for command in ("list", "repair", "list"):
+        assert_read_may_lack_batches(tmp_path, "results", command, *OPTIONS)
+    backup = ("results", "deliver", *STORES, "--results=backup.db")
+    assert "may lack batches" in run_bench(tmp_path, *backup, exit_code=2)
+    run_bench(tmp_path, "results", "deliver", "curlew-outbox-run-0.db", *OPTIONS)
+    run_bench(tmp_path, "results", "repair", *OPTIONS)
+    assert show_run(tmp_path, "run", *OPTIONS) == score
+
+
+@pytest.mark.parametrize("sequence", [0, 30])
+def test_gap_in_the_sequence_fails_the_repair_and_the_backup(tmp_path: Path, sequence: int) -> None:
+    record_run(tmp_path, "run")
+    change_rows(
+        tmp_path / "curlew-results.db", f"DELETE FROM curlew_batches WHERE sequence = {sequence}"
+    )
+    for arguments in (["repair"], ["deliver", "curlew-results.db", "--results=backup.db"]):
+        result = run_program("curlew-bench", "results", *arguments, cwd=tmp_path)
+        assert result.returncode != 0 and "is lost" in result.stderr, result.stderr
+
+
+def test_run_without_its_header_makes_the_latest_run_unknown(tmp_path: Path) -> None:
+    score = record_run(tmp_path, "earlier")
+    record_run(tmp_path, "later")
+    change_rows(
+        tmp_path / "curlew-results.db",
+        "UPDATE curlew_batches SET payload = x'00' WHERE run_id = 'later' AND sequence = 0",
+    )
+    for command in ("show", "list"):
+        assert_read_may_lack_batches(tmp_path, "results", command)
+    assert show_run(tmp_path, "earlier") == score
+
+
+def test_empty_database_under_two_names_is_one_store(cluster: Cluster, tmp_path: Path) -> None:
+    record_run(tmp_path, "run", OPTIONS[0])
+    aliases = (cluster.options[0], f"{cluster.options[0]}&application_name=alias")
+    errors = run_bench(tmp_path, "results", "repair", OPTIONS[0], *aliases, exit_code=2)
+    assert "same store" in errors
