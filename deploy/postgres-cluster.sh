@@ -66,6 +66,8 @@ derive_password() {
 
 # Each server signs its own certificate. Channel binding lets the password authenticate it.
 create_data_directory() {
+  # Release 0.6.0 created the log as root.
+  [[ ! -e postgresql.log || -w postgresql.log ]] || mv postgresql.log postgresql.log.old
   [[ ! -e data ]] || return 0
   exec >>postgresql.log 2>&1
   "$programs/initdb" -D data.new --username=postgres --encoding=UTF8 --locale=C --data-checksums \

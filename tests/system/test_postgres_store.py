@@ -198,6 +198,14 @@ def test_store_without_its_disk_stays_down_and_changes_no_other_file() -> None:
         assert list(working_directory.rglob("*")) == [working_directory / "data.new"]
 
 
+def test_server_starts_with_the_private_log_of_an_earlier_release() -> None:
+    with create_cluster() as cluster:
+        (cluster.directory / "store0").mkdir()
+        (cluster.directory / "store0/postgresql.log").touch(0o600)
+        cluster.resume_nodes()
+        assert run_query(cluster.urls[0], "SELECT 1") == [("1",)]
+
+
 def test_server_starts_although_a_sibling_has_its_previous_process_id() -> None:
     with create_cluster() as cluster:
         cluster.resume_nodes()
