@@ -42,6 +42,12 @@ inline constexpr Period kAllTime{UnixTime{Duration{-kMaxTimeNs}}, UnixTime{Durat
   return add_to_extreme_time(time_ns, offset_ns);
 }
 
+/// Returns the estimate of `segment` at any `counter`.
+[[nodiscard]] inline UnixTime extrapolate_segment(const Segment& segment, CounterTicks counter) {
+  const auto ticks = static_cast<std::int64_t>(counter - segment.start_counter);
+  return add_to_time(segment.target_time_ns, static_cast<double>(ticks) * get_ns_per_tick(segment));
+}
+
 /// How a block follows its predecessor.
 enum class BlockTransition : std::uint8_t {
   /// The writer repeated the block after a failed write. The caller must skip it.

@@ -7,6 +7,8 @@
 #include <cerrno>
 #include <cstring>
 
+#include "platform/file_descriptor.h"
+
 namespace curlew {
 
 bool BlockStream::read_next_block() {
@@ -16,7 +18,7 @@ bool BlockStream::read_next_block() {
       if (next_extent_index_ == extents_.size()) {
         return false;
       }
-      open_next_extent();
+      remainder_ = extents_[next_extent_index_++];
       continue;
     }
     fill_buffer(get_block_size(unread_bytes_));
@@ -48,6 +50,12 @@ void BlockStream::fill_buffer(std::size_t byte_count) {
   if (size >= byte_count || remainder_.begin_offset == remainder_.end_offset) [[likely]] {
     return;
   }
+  // An archive has a stream for each evidence file, so none may keep a descriptor.
+  const Result<FileDescriptor> descriptor = open_file(remainder_.file->path, O_RDONLY | O_NONBLOCK);
+  if (!descriptor) {
+    add_read_error(descriptor.error());
+    return;
+  }
   if (size != 0) {
     std::memmove(buffer_.data(), unread_bytes_.data(), size);
   }
@@ -55,7 +63,7 @@ void BlockStream::fill_buffer(std::size_t byte_count) {
                           size + remainder_.end_offset - remainder_.begin_offset));
   while (size < buffer_.size() && remainder_.begin_offset < remainder_.end_offset) {
     const ssize_t read_count =
-        pread(descriptor_.get(), buffer_.data() + size, buffer_.size() - size,
+        pread(descriptor->get(), buffer_.data() + size, buffer_.size() - size,
               static_cast<off_t>(remainder_.begin_offset));
     if (read_count > 0) {
       size += read_count;
@@ -69,15 +77,6 @@ void BlockStream::fill_buffer(std::size_t byte_count) {
     }
   }
   unread_bytes_ = ByteView(buffer_).first(size);
-}
-
-void BlockStream::open_next_extent() {
-  remainder_ = extents_[next_extent_index_++];
-  if (Result<FileDescriptor> descriptor = open_file(remainder_.file->path, O_RDONLY | O_NONBLOCK)) {
-    descriptor_ = std::move(*descriptor);
-  } else {
-    add_read_error(descriptor.error());
-  }
 }
 
 void BlockStream::add_read_error(const Error& error) {

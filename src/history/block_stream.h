@@ -7,7 +7,6 @@
 
 #include "history/history_block.h"
 #include "history/history_defects.h"
-#include "platform/file_descriptor.h"
 
 namespace curlew {
 
@@ -28,7 +27,6 @@ class BlockStream {
  private:
   /// Extends `unread_bytes_` to `byte_count`, or to the end of the current extent.
   void fill_buffer(std::size_t byte_count);
-  void open_next_extent();
   void add_read_error(const Error& error);
   /// `extent` follows the current block.
   void record_damage(const HistoryExtent& extent, bool may_be_torn_append);
@@ -36,7 +34,6 @@ class BlockStream {
   std::vector<HistoryExtent> extents_;
   HistoryDefects* defects_;
   std::size_t next_extent_index_ = 0;
-  FileDescriptor descriptor_;
   /// The part of the current extent that is not in the buffer yet.
   HistoryExtent remainder_;
   Bytes buffer_;

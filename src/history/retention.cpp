@@ -9,6 +9,7 @@
 
 #include "history/evidence_filter.h"
 #include "history/history_reader.h"
+#include "platform/file_descriptor.h"
 
 namespace curlew {
 namespace {

@@ -89,6 +89,23 @@ TEST_F(HistoryMergeTest, OldestFilesExpireFirstInAnySeries) {
   EXPECT_THAT(complete_numbers, ElementsAre(2, 3, 1002));
 }
 
+TEST_F(HistoryMergeTest, EvidenceFilesOfAnArchiveAreNotOpenAtOnce) {
+  constexpr std::uint64_t kFileCount = 100;
+  for (std::uint64_t index = 0; index < kFileCount; ++index) {
+    write_file("archive", {first_series, index + 1, true}, encode_quiet_block(index));
+  }
+  const auto count_descriptors = [] {
+    return std::distance(std::filesystem::directory_iterator("/proc/self/fd"), {});
+  };
+  const std::ptrdiff_t initial_count = count_descriptors();
+  std::uint64_t block_count = 0;
+  ASSERT_TRUE(read_history(list_host_files(directories).value(), [&](const StoredBlock&) {
+    ++block_count;
+    EXPECT_EQ(count_descriptors(), initial_count);
+  }));
+  EXPECT_EQ(block_count, kFileCount);
+}
+
 TEST_F(HistoryMergeTest, NumbersOrderASeriesAcrossDirectoriesAfterAStepBack) {
   write_file("live", {first_series, 2}, encode_quiet_block(1, "second"));
   write_file("archive", {first_series, 1}, encode_quiet_block(0, "first", kHourNs));
