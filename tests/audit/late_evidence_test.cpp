@@ -24,6 +24,8 @@ TEST_F(LateEvidenceTest, WideAnswerBetweenTwoContradictionsDoesNotHideAStep) {
   // Long round trips make all six servers agree, on a bound that reaches both times.
   set_one_way_delay(1400us);
   kill_host();
+  // The calibration has shift margins, which would prevent an answer.
+  disk = {};
   start_host();
   ASSERT_LT(run_until_answer(1min), 1min);
   run_for(2s);
