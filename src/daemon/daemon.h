@@ -141,6 +141,8 @@ class Daemon final : private HostActions {
   SteadyTime next_status_time_;
   SteadyTime next_counter_check_time_;
   SteadyTime next_file_check_time_;
+  /// Of the last check that left the clock page at its path.
+  CounterTicks page_check_counter_ = page_.counter.read_ticks();
   bool is_page_answering_ = false;
   std::int64_t page_time_ns_ = page_writer_.get_newest_segment().start_time_ns;
   std::optional<StopReason> stop_reason_;

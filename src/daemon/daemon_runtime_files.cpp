@@ -35,11 +35,18 @@ Result<> Daemon::restore_runtime_files() {
   const std::filesystem::path& directory = config_.runtime_directory;
   CURLEW_RETURN_IF_ERROR(context_.runtime_lock.acquire_lock());
   const int page_descriptor = page_.file.get();
+  const CounterTicks check_counter = page_.counter.read_ticks();
   CURLEW_RETURN_IF_ERROR(page_.claim_file(page_writer_));
   const bool is_page_restored = page_.file.get() != page_descriptor;
   if (is_page_restored) {
     log_.write_line(LogLevel::kWarn, "{} was deleted; restored it", page_.path.string());
+    const CounterRange range{std::min(page_check_counter_, check_counter),
+                             std::max(check_counter, page_.counter.read_ticks())};
+    for (const auto& output : outputs_) {
+      output->handle_missing_page(range);
+    }
   }
+  page_check_counter_ = check_counter;
   if (is_page_restored || !page_settings_.has_file() || !distrust_file_.has_file()) {
     page_settings_.write_file();
     distrust_file_.write_file();

@@ -31,6 +31,9 @@ class HistoryOutput final : public Output {
   void handle_status(const HostStatus& status, CounterTicks now) override;
   /// The periodic samples miss a step that is undone within a second.
   void handle_clock_step() override { record_clock_sample(true); }
+  void handle_missing_page(const CounterRange& range) override {
+    recorder_.record_stalled_commit(range);
+  }
   bool finish_writing(SteadyTime deadline) override;
 
  private:

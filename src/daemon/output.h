@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "client/clock_sample.h"
 #include "daemon/log.h"
 #include "host/counter_identity.h"
 #include "host/host_observer.h"
@@ -19,6 +20,9 @@ class Output : public HostObserver {
 
   /// Called as soon as the kernel reports that the system clock was set.
   virtual void handle_clock_step() {}
+
+  /// Called when the clock page is restored. It may have been missing throughout `range`.
+  virtual void handle_missing_page(const CounterRange& /*range*/) {}
 
   /// Writes what is buffered. Returns false if a write is still running at `deadline`.
   [[nodiscard]] virtual bool finish_writing(SteadyTime /*deadline*/) { return true; }
