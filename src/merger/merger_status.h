@@ -33,12 +33,13 @@ struct MergerStatus {
   std::uint32_t reachable_source_count = 0;
   bool is_finished = false;          ///< It has stored its slices up to --to, and has exited.
   std::vector<SliceChange> changes;  ///< In ascending order. The first unites all older ones.
-  // These are 0 in a status of version 1.
+  // A status of version 1 has the defaults of these.
   std::uint32_t copy_count = 0;      ///< Its --copies.
   std::uint64_t settings_count = 0;  ///< Rises when it has stored other lifetimes in this run.
   /// It started without its settings, and has not yet checked every slice against its peers'.
   bool is_refilling = false;
-  bool has_pending_work = false;  ///< A slice is queued, running, retried or waits for a source.
+  /// The first slice that is queued, running, to be retried, or waits for a source.
+  std::int64_t first_pending_slice = kStreamLimit;
 
   void add_change(std::int64_t slice_index);
 

@@ -75,7 +75,8 @@ void visit_fields(MaybeConst<MergerStatus> auto& status, auto& visitor) {
           status.heartbeat_count, status.first_slice, status.next_slice,
           status.reachable_source_count, status.is_finished, status.changes);
   if constexpr (!kIsVersion1<decltype(visitor)>) {
-    visitor(status.copy_count, status.settings_count, status.is_refilling, status.has_pending_work);
+    visitor(status.copy_count, status.settings_count, status.is_refilling,
+            status.first_pending_slice);
   }
 }
 
@@ -110,7 +111,7 @@ void visit_fields(MaybeConst<ObservedListing> auto& listing, auto& visitor) {
 }
 
 void visit_fields(MaybeConst<ObservedBoot> auto& boot, auto& visitor) {
-  visitor(boot.boot_key, boot.max_time_ns);
+  visitor(boot.boot_key, boot.max_watermark_ns);
 }
 
 void visit_fields(MaybeConst<StreamObservations::Source> auto& source, auto& visitor) {

@@ -13,7 +13,7 @@ Result<SettingsTracker> SettingsTracker::start_run(const MergerStart& start,
     CURLEW_RETURN_IF_ERROR(check_settings_change(*stored, settings));
     settings.first_slice = std::min(settings.first_slice, stored->first_slice);
     settings.table.join_table(stored->table);
-    settings.unconfirmed_end_slice = stored->unconfirmed_end_slice;
+    settings.unconfirmed_end_slice = std::min(stored->unconfirmed_end_slice, start.current_slice);
     settings.is_refilling = stored->is_refilling;
     previous_lines = stored->sources;
   } else {

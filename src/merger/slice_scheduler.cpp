@@ -52,7 +52,7 @@ void SliceScheduler::set_table(std::shared_ptr<const SourceTable> table, bool ha
     ++edit_count_;
     get_queue(JobKind::kCheck).insert_range(get_released_slices());
     // The checks find the slices that still wait.
-    lacks_unlisted_source_ = false;
+    unlisted_slices_.erase_range({0, kStreamLimit});
     for (SourceProgress& source : sources_) {
       source.waiting_slices.erase_range({0, kStreamLimit});
     }
@@ -132,6 +132,7 @@ void SliceScheduler::advance_time(std::int64_t now_ns) {
   released_end_ = std::max(released_end_, due_end);
   update_availability();
   first_deferred_slice_ = find_first_deferred_slice();
+  unlisted_slices_.erase_range({0, status_.first_slice});
   for (SourceProgress& source : sources_) {
     if (!source.waiting_slices.is_empty()) {
       release_waiting_slices(source, now_ns);
@@ -413,7 +414,11 @@ void SliceScheduler::finish_job(const SliceJob& job, const SliceOutcome& outcome
   }
   // After an edit of the table, a check of this slice is already queued.
   const bool is_current = job.edit_count == edit_count_;
-  lacks_unlisted_source_ = lacks_unlisted_source_ || (is_current && outcome.lacks_unlisted_source);
+  if (is_current && outcome.lacks_unlisted_source) {
+    unlisted_slices_.insert_range(slice);
+  } else {
+    unlisted_slices_.erase_range(slice);
+  }
   for (const SourceOutcome& result : outcome.sources) {
     SourceProgress& source = sources_[result.source_index];
     if (is_current &&
@@ -463,24 +468,31 @@ const MergerStatus& SliceScheduler::update_status() {
   ++status_.heartbeat_count;
   status_.next_slice = get_next_slice();
   status_.is_finished = is_finished();
-  status_.has_pending_work = has_pending_work();
+  status_.first_pending_slice = find_first_pending_slice();
   return status_;
 }
 
-bool SliceScheduler::has_pending_work() const {
-  return !running_jobs_.empty() || !retried_slices_.is_empty() || lacks_unlisted_source_ ||
-         withheld_end_ > status_.first_slice ||
-         !std::ranges::all_of(queues_, &SliceSet::is_empty) ||
-         !std::ranges::all_of(sources_, &SliceSet::is_empty, &SourceProgress::waiting_slices);
+std::int64_t SliceScheduler::find_first_pending_slice() const {
+  std::int64_t first_slice = running_jobs_.empty() ? kStreamLimit : running_jobs_.begin()->first;
+  const auto add_slices = [&first_slice](const SliceSet& slices) {
+    if (!slices.is_empty()) {
+      first_slice = std::min(first_slice, slices.get_ranges().begin()->first);
+    }
+  };
+  std::ranges::for_each(queues_, add_slices);
+  std::ranges::for_each(sources_, add_slices, &SourceProgress::waiting_slices);
+  add_slices(retried_slices_);
+  add_slices(unlisted_slices_);
+  return withheld_end_ > status_.first_slice ? status_.first_slice : first_slice;
 }
 
 bool SliceScheduler::is_finished() const {
   const auto has_finished = [this](const Peer& peer) {
     return &peer == &peers_[options_.merger_index] || !peer.is_available ||
            (peer.status && peer.status->next_slice >= options_.slices.end &&
-            !peer.status->has_pending_work);
+            peer.status->first_pending_slice >= options_.slices.end);
   };
-  return released_end_ >= options_.slices.end && !has_pending_work() &&
+  return released_end_ >= options_.slices.end && find_first_pending_slice() == kStreamLimit &&
          std::ranges::all_of(peers_, has_finished);
 }
 

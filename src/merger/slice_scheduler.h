@@ -119,7 +119,7 @@ class SliceScheduler {
   [[nodiscard]] SliceSet& get_queue(JobKind kind) { return queues_[static_cast<int>(kind)]; }
   /// Raises `first_retained_slice_`, and returns the highest watermark.
   std::int64_t examine_watermarks(std::int64_t now_ns);
-  [[nodiscard]] bool has_pending_work() const;
+  [[nodiscard]] std::int64_t find_first_pending_slice() const;
   /// Queues the slices that `listing` may change although it has no late change for them.
   void queue_unannounced_changes(const SourceProgress& source, const SourceListing& listing,
                                  bool was_reachable);
@@ -152,7 +152,7 @@ class SliceScheduler {
   std::int64_t first_retained_slice_ = 0;
   std::int64_t withheld_end_ = 0;
   std::uint64_t edit_count_ = 0;
-  bool lacks_unlisted_source_ = false;  ///< Some slice does, according to `table_`.
+  SliceSet unlisted_slices_{16};  ///< They wait for a source that this merger does not list.
   std::shared_ptr<const SourceTable> table_ = std::make_shared<SourceTable>();
   /// Advances with the system clock, but not across a step of it or a pause of this process.
   std::int64_t elapsed_ns_ = 0;

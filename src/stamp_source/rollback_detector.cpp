@@ -12,8 +12,8 @@ constexpr std::size_t kMaxObservedBootCount = 8;
 /// How far a writer's watermark can be ahead of the last listing that a connected merger has read,
 /// in addition to the time between two listings.
 constexpr std::int64_t kMaxPublicationDelayNs = 500'000'000;
-/// An event that is further ahead of the watermark says nothing about the host's time.
-constexpr std::int64_t kMaxObservedLeadNs = 3'600'000'000'000;
+/// By how much the age of a watermark at its first read varies on a running host.
+constexpr std::int64_t kMaxAgeVariationNs = 1'500'000'000;
 
 bool includes_listing(const ObservedListing& later, const ObservedListing& earlier) {
   return later.index_id == earlier.index_id && later.run_id == earlier.run_id &&
@@ -64,12 +64,31 @@ void RollbackDetector::add_boot(const ObservedBoot& boot) {
   if (known == boots_.end()) {
     boots_.push_back(boot);
   } else {
-    known->max_time_ns = std::max(known->max_time_ns, boot.max_time_ns);
+    known->max_watermark_ns = std::max(known->max_watermark_ns, boot.max_watermark_ns);
   }
-  std::ranges::sort(boots_, {}, &ObservedBoot::max_time_ns);
+  std::ranges::sort(boots_, {}, &ObservedBoot::max_watermark_ns);
   if (boots_.size() > kMaxObservedBootCount) {
     boots_.erase(boots_.begin());
   }
+}
+
+// Until its publisher has started, a host that was rolled back serves the snapshot's listing. So a
+// watermark counts only if it has kept pace with the time since the previous one.
+void RollbackDetector::observe_watermark(const ObservedBoot& boot, SteadyTime request_time) {
+  if (last_boot_ && last_boot_->boot_key == boot.boot_key) {
+    if (boot.max_watermark_ns == last_boot_->max_watermark_ns || request_time < last_boot_time_) {
+      return;
+    }
+    const std::int64_t elapsed_ns =
+        std::chrono::nanoseconds{request_time - last_boot_time_}.count();
+    if (boot.max_watermark_ns >=
+            add_time_offset(last_boot_->max_watermark_ns, elapsed_ns - kMaxAgeVariationNs) &&
+        last_boot_->max_watermark_ns != stamp_format::kNoTimeNs) {
+      add_boot(boot);
+    }
+  }
+  last_boot_ = boot;
+  last_boot_time_ = request_time;
 }
 
 std::vector<StreamInterval> RollbackDetector::list_unproved_gaps(
@@ -80,7 +99,7 @@ std::vector<StreamInterval> RollbackDetector::list_unproved_gaps(
         add_time_offset(boot->unclosed_watermark_ns, -kMaxPublicationDelayNs - poll_interval_ns),
         boot->first_watermark_ns};
     const auto proves_end = [&](const ObservedBoot& observed) {
-      return observed.max_time_ns >= gap.begin_ns &&
+      return observed.max_watermark_ns >= gap.begin_ns &&
              std::ranges::count(boot, listing.boots.end(), observed.boot_key,
                                 &HostBoot::boot_key) == 0;
     };
@@ -153,11 +172,9 @@ Result<> RollbackDetector::check_listing(const StampIndex& listing, SteadyTime r
                                          : is_rejected(observed.index_id);
   });
   add_listing({index_id, listing.find_run_id(durable_number).value_or(0), durable_number}, now);
-  const bool is_event_recent =
-      listing.max_time_ns < add_time_offset(listing.watermark_ns, kMaxObservedLeadNs);
-  add_boot({listing.boots.empty() ? 0 : listing.boots.back().boot_key,
-            std::max(listing.watermark_ns,
-                     is_event_recent ? listing.max_time_ns : stamp_format::kNoTimeNs)});
+  const HostBoot boot = listing.boots.empty() ? HostBoot{} : listing.boots.back();
+  observe_watermark({boot.boot_key, std::max(listing.watermark_ns, boot.max_writer_watermark_ns)},
+                    request_time);
   return {};
 }
 

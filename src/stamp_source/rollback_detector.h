@@ -29,10 +29,10 @@ struct ObservedListing {
   bool operator==(const ObservedListing&) const = default;
 };
 
-/// How far a merger has followed one boot of a host.
+/// How far a merger has followed one boot of a host while it was running.
 struct ObservedBoot {
   std::uint64_t boot_key = 0;
-  std::int64_t max_time_ns = 0;  ///< Of a watermark or an event.
+  std::int64_t max_watermark_ns = 0;  ///< Of the host or of any writer.
 
   bool operator==(const ObservedBoot&) const = default;
 };
@@ -72,6 +72,7 @@ class RollbackDetector {
   };
 
   void add_listing(const ObservedListing& listing, SteadyTime now);
+  void observe_watermark(const ObservedBoot& boot, SteadyTime request_time);
   void add_boot(const ObservedBoot& boot);
   void reject_index(std::uint64_t index_id);
   [[nodiscard]] bool is_rejected(std::uint64_t index_id) const;
@@ -79,6 +80,9 @@ class RollbackDetector {
   std::vector<Observation> observations_;
   std::vector<std::uint64_t> rejected_index_ids_;
   std::vector<ObservedBoot> boots_;  ///< Sorted by time.
+  /// The latest watermark, whether or not it has counted, and when it was first requested.
+  std::optional<ObservedBoot> last_boot_;
+  SteadyTime last_boot_time_;
 };
 
 }  // namespace curlew

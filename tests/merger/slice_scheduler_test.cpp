@@ -184,14 +184,14 @@ TEST(SliceSchedulerCopyTest, MergerIsNotFinishedWhileAPeerStillRevisesSlices) {
   SliceScheduler scheduler(
       {.grid = {10}, .slices = {0, 1}, .merger_count = 2, .takeover_timeout_ns = 1000}, 0);
   MergerStatus peer{
-      .merger_index = 1, .merger_count = 2, .next_slice = 1, .has_pending_work = true};
+      .merger_index = 1, .merger_count = 2, .next_slice = 1, .first_pending_slice = 0};
   scheduler.observe_peer(1, &peer);
   scheduler.advance_time(1000);
   while (const std::optional<SliceJob> job = scheduler.start_job()) {
     scheduler.finish_job(*job, {});
   }
   EXPECT_FALSE(scheduler.is_finished());
-  peer.has_pending_work = false;
+  peer.first_pending_slice = 1;
   scheduler.observe_peer(1, &peer);
   EXPECT_TRUE(scheduler.is_finished());
 }

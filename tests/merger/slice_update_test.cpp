@@ -31,21 +31,21 @@ class DamagedBlockTest : public testing::Test {
   }
 
   std::optional<SliceManifest> update_from(const std::vector<StoredRevision>& revisions) {
-    const SourceListing listing{.version = {.index_id = 2},
-                                .watermark_ns = 10,
-                                .ranges = {{.begin_offset = 100, .end_offset = 400}}};
-    testing::NiceMock<MockSliceIo> io;
-    ON_CALL(io, fetch_revisions).WillByDefault(Return(RevisionList{revisions}));
-    ON_CALL(io, list_sources).WillByDefault(Return(std::vector<Result<SourceListing>>{listing}));
+    ON_CALL(io_, fetch_revisions).WillByDefault(Return(RevisionList{revisions}));
+    ON_CALL(io_, list_sources).WillByDefault(Return(std::vector<Result<SourceListing>>{listing_}));
     const auto table = std::make_shared<SourceTable>();
     EXPECT_TRUE(table->apply_lines(std::nullopt, sources_));
     const SliceJob job{.interval = {0, 10},
-                       .sources = {{.listing = std::make_shared<SourceListing>(listing)}},
+                       .sources = {{.listing = std::make_shared<SourceListing>(listing_)}},
                        .table = table};
-    return update_slice(job, sources_, io).value().stored_manifest;
+    return update_slice(job, sources_, io_).value().stored_manifest;
   }
 
   std::vector<StreamSource> sources_{{.name = "host"}};
+  SourceListing listing_{.version = {.index_id = 2},
+                         .watermark_ns = 10,
+                         .ranges = {{.begin_offset = 100, .end_offset = 400}}};
+  testing::NiceMock<MockSliceIo> io_;
 };
 
 TEST_F(DamagedBlockTest, GapBecomesCompleteOnlyIfNoBlockWasOmitted) {
@@ -58,6 +58,48 @@ TEST_F(DamagedBlockTest, JoinTakesTheRevisionWithTheBlock) {
   const StoredRevision whole = make_revision(false, SourceState::kComplete, 300);
   EXPECT_EQ(update_from({make_revision(true, SourceState::kGap, 200), whole}).value().data,
             whole.manifest.data);
+}
+
+/// The host has lost the block from 100 to 200, which only the complete revision has.
+TEST_F(DamagedBlockTest, UnionKeepsTheLostBlockAndFetchesTheOtherOneAgain) {
+  StoredRevision early = make_revision(true, SourceState::kComplete, 100);
+  early.manifest.sources[0].files = {
+      {.begin_offset = 100, .end_offset = 200, .byte_count = 100, .required_end_offset = 200}};
+  StoredRevision late = make_revision(false, SourceState::kGap, 200);
+  late.manifest.sources[0].files = {{.begin_offset = 200,
+                                     .end_offset = 400,
+                                     .byte_count = 200,
+                                     .skipped_ranges = {{100, 200}},
+                                     .required_end_offset = 400}};
+  listing_.has_gap = true;
+  listing_.losses = {{.begin_offset = 100, .end_offset = 200}};
+  listing_.ranges[0].begin_offset = 200;
+  EXPECT_EQ(update_from({early, late}).value().get_state(), SourceState::kGap);
+  EXPECT_CALL(io_, merge_revision).WillOnce([&early](auto bases, auto blocks) {
+    EXPECT_EQ(bases[0].manifest->data, early.manifest.data);
+    blocks[0].end_offset = 400;
+    return MergedData{{.id = 1}};
+  });
+  const SliceManifest united = update_from({early, late}).value();
+  EXPECT_EQ(united.get_state(), SourceState::kComplete);
+  EXPECT_TRUE(united.includes_events(early.manifest) && united.includes_events(late.manifest));
+}
+
+TEST_F(DamagedBlockTest, EventsOfDamagedDataLeaveAGapInAnOlderCompleteRevision) {
+  StoredRevision damaged = make_revision(true, SourceState::kComplete, 300);
+  damaged.manifest.sources[0].files[0].event_count = 1;
+  StoredRevision older = make_revision(false, SourceState::kComplete, 0);
+  older.manifest.sources[0].files.clear();
+  listing_.has_gap = true;
+  listing_.ranges[0].file.header.writer_id = 1;  // Its merge reads the damaged data.
+  ON_CALL(io_, load_data).WillByDefault([](const StoredRevision& revision) {
+    return revision.is_local ? "a wrong checksum" : "";
+  });
+  ON_CALL(io_, merge_revision).WillByDefault([](auto, auto blocks) {
+    blocks[0].end_offset = 400;
+    return MergedData{{.id = 1}};
+  });
+  EXPECT_EQ(update_from({damaged, older}).value().get_state(), SourceState::kGap);
 }
 
 }  // namespace

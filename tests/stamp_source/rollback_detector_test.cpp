@@ -210,13 +210,18 @@ class UnobservedRebootTest : public testing::Test {
  protected:
   static constexpr std::int64_t kSecondNs = 1'000'000'000;
 
-  static void observe_first_boot(RollbackDetector& detector, std::int64_t watermark_ns) {
+  static void read_first_boot(RollbackDetector& detector, int watermark_second, int second) {
     const StampIndex listing{.version = {1},
                              .sequence_number = 5,
-                             .watermark_ns = watermark_ns,
+                             .watermark_ns = watermark_second * kSecondNs,
                              .runs = {{7, 1}},
                              .boots = {{.boot_key = 11}}};
-    EXPECT_TRUE(detector.check_listing(listing, get_steady_time(1), get_steady_time(1)));
+    EXPECT_TRUE(detector.check_listing(listing, get_steady_time(second), get_steady_time(second)));
+  }
+
+  static void observe_first_boot(RollbackDetector& detector, int end_second) {
+    read_first_boot(detector, end_second - 1, end_second - 1);
+    read_first_boot(detector, end_second, end_second);
   }
 
   std::vector<StreamInterval> list_gaps(std::int64_t unclosed_watermark_ns = 100 * kSecondNs) {
@@ -226,7 +231,7 @@ class UnobservedRebootTest : public testing::Test {
         .watermark_ns = 170 * kSecondNs,
         .runs = {{7, 1}, {8, 7}},
         .boots = {{.boot_key = 11}, {12, 160 * kSecondNs, unclosed_watermark_ns}}};
-    EXPECT_TRUE(detector_.check_listing(listing, get_steady_time(2), get_steady_time(2)));
+    EXPECT_TRUE(detector_.check_listing(listing, get_steady_time(170), get_steady_time(170)));
     return detector_.list_unproved_gaps(listing, kSecondNs / 2);
   }
 
@@ -234,8 +239,14 @@ class UnobservedRebootTest : public testing::Test {
 };
 
 TEST_F(UnobservedRebootTest, ObservedPowerLossGivesNoGap) {
-  observe_first_boot(detector_, 99 * kSecondNs);
+  observe_first_boot(detector_, 99);
   EXPECT_TRUE(list_gaps().empty());
+}
+
+TEST_F(UnobservedRebootTest, ListingThatIsFirstReadAfterTheRebootIsNoObservation) {
+  observe_first_boot(detector_, 50);
+  read_first_boot(detector_, 100, 159);
+  EXPECT_EQ(list_gaps().size(), 1U);
 }
 
 TEST_F(UnobservedRebootTest, RebootAfterEveryWriterHasClosedGivesNoGap) {
@@ -245,9 +256,9 @@ TEST_F(UnobservedRebootTest, RebootAfterEveryWriterHasClosedGivesNoGap) {
 TEST_F(UnobservedRebootTest, DowntimeIsAGapUntilAPeerHasObservedTheEndOfTheBoot) {
   const std::vector<StreamInterval> downtime{{99 * kSecondNs, 160 * kSecondNs}};
   EXPECT_EQ(list_gaps(), downtime);
-  for (const std::int64_t second : {98, 100}) {
+  for (const int second : {98, 100}) {
     RollbackDetector peer;
-    observe_first_boot(peer, second * kSecondNs);
+    observe_first_boot(peer, second);
     detector_.add_observations(peer.get_observations(), get_steady_time(1));
     EXPECT_EQ(list_gaps(), second == 98 ? downtime : std::vector<StreamInterval>{});
   }
