@@ -1,5 +1,7 @@
 # Shift margins from one invariant
 
+[A later change](own-exchange-margins.md) replaced the gradual margin, the voted drift limits and the free movement of relays.
+
 ## Problem
 
 [Liars that take turns](bug-liars-take-turns.md) need margins, but the rules that found shifts also fired on honest paths. They cost 13 points of 50 us bounds on

@@ -78,6 +78,10 @@ class HonestBound::EstimatorPair final : public Estimator {
     call_both([](Estimator& estimator) { estimator.handle_counter_discontinuity(); });
   }
 
+  void discard_bound() override {
+    call_both([](Estimator& estimator) { estimator.discard_bound(); });
+  }
+
   bool reconfigure(const EstimatorSettings& settings, const StateIndexes& state_indexes) override {
     settings_ = settings;
     return call_both(

@@ -124,6 +124,10 @@ class Estimator {
   /// next `now` may have any value.
   virtual void handle_counter_discontinuity() = 0;
 
+  /// Starts a new bound on a counter that may have run on. What the estimator knows about liars
+  /// stays, unless the next exchanges show a jump.
+  virtual void discard_bound() { handle_counter_discontinuity(); }
+
   /// Applies `settings`, and keeps everything about the servers in `state_indexes`, which has an
   /// element for each server. Returns false, with no effect, if the estimator must be replaced.
   [[nodiscard]] virtual bool reconfigure(const EstimatorSettings& /*settings*/,

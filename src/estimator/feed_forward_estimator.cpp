@@ -85,6 +85,11 @@ class FeedForwardEstimator final : public Estimator {
     handle_lost_bound();
   }
 
+  void discard_bound() override {
+    bound_estimator_.discard_bound();
+    handle_lost_bound();
+  }
+
   bool reconfigure(const EstimatorSettings& settings, const StateIndexes& state_indexes) override {
     const bool has_same_mode = settings.route_floors.mode == settings_.route_floors.mode;
     settings_ = settings;

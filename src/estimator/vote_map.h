@@ -64,6 +64,12 @@ class VoteMap {
     return count_votes(predicate) > liar_count_;
   }
 
+  /// Returns whether over twice the tolerated liars are left without the votes of the servers whose
+  /// index satisfies `predicate`. The others then count as all of the honest ones.
+  [[nodiscard]] bool has_too_few_witnesses(const auto& predicate) const {
+    return vote_count_ - count_votes(predicate) > 2 * liar_count_;
+  }
+
   /// Returns whether enough of the servers voted on a saved bound to include an honest one.
   [[nodiscard]] bool has_saved_quorum(const StateIndexes& indexes) const {
     return has_quorum([&](std::size_t index) { return index < indexes.size() && indexes[index]; });

@@ -93,7 +93,7 @@ bool Timekeeper::has_bound() const {
 
 void Timekeeper::discard_bound() {
   has_restored_bound_ = false;
-  estimator_->handle_counter_discontinuity();
+  estimator_->discard_bound();
   leap_tracker_.forget_month_end();
 }
 

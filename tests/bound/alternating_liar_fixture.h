@@ -36,7 +36,7 @@ class AlternatingLiarTest : public testing::TestWithParam<int>, public BoundDriv
     random.seed(GetParam());
     run_for(2min);
     run_alternating_lies([&](int turn) {
-      if (turn >= 10 && turn % 3 == 0 && checks_coverage) {
+      if (turn >= 10 && turn % 3 == 0) {
         reload_settings();
       }
     });
@@ -101,8 +101,6 @@ inline void AlternatingLiarTest::run_alternating_lies(
     for (Duration remaining = draw_duration(100ms, max_turn); remaining > 0s; remaining -= 160ms) {
       poll_loaded_server(random() % paths.size());
       update_bound();
-      // A contradiction may be a counter jump, so the host then forgets every earlier limit.
-      checks_coverage = get_diagnostics().contradiction_count == 0;
       advance_time(160ms);
     }
   }

@@ -14,9 +14,7 @@ TEST_P(AlternatingLiarTest, LiesThatStartWithAStepNeverOutvoteTrueTime) {
   for (ScriptedPath& path : paths) {
     path.server_error = 0s;
   }
-  run_for(200s);
-  checks_coverage = true;
-  run_for(10s);
+  run_for(210s);
   EXPECT_LT(get_max_error(), 250us);
 }
 
@@ -140,7 +138,7 @@ TEST_P(AlternatingLiarTest, LiesThatContinueAfterARestartNeverOutvoteTrueTime) {
   random.seed(GetParam());
   run_for(2min);
   run_alternating_lies([this](int turn) {
-    if (turn >= 10 && turn % 3 == 0 && checks_coverage) {
+    if (turn >= 10 && turn % 3 == 0) {
       EXPECT_TRUE(restart_from(save_state()));
     }
   });

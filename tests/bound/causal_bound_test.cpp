@@ -86,16 +86,24 @@ TEST(CausalBoundTest, AdaptiveLiarsNeverWidenBound) {
   }
 }
 
-TEST(CausalBoundTest, QueuesThatChangeDirectionRetractNoLimit) {
+/// Drains a queue of the requests down to `swap`, and moves that to the replies. Returns by how
+/// much the bound's early end then moves outward.
+Duration measure_retraction_after_drain(Duration swap) {
   BoundDriver network(kCausalSettings);
   network.set_on_all_paths(&ScriptedPath::queue_mean, 1us);
-  network.add_delay_to_all_paths(1600us, 0us);
-  // Each round trip is the lowest so far.
+  network.add_delay_to_all_paths(1200us + swap, 0us);
+  // Each round trip is the lowest so far, and the jitter is 320 us.
   network.run_for(30s, [&] { network.add_delay_to_all_paths(-40us, 0us); });
   const Duration low_error = network.true_time - network.bound->earliest;
-  network.add_delay_to_all_paths(-400us, 400us);
+  network.add_delay_to_all_paths(-swap, swap);
   network.run_for(1s);
-  EXPECT_LT(network.true_time - network.bound->earliest, low_error + 150us);
+  return network.true_time - network.bound->earliest - low_error;
+}
+
+TEST(CausalBoundTest, QueuesThatChangeDirectionRetractALimitOnlyBeyondTheTolerance) {
+  EXPECT_LT(measure_retraction_after_drain(340us), 150us);
+  // A lie has the same timestamps.
+  EXPECT_GT(measure_retraction_after_drain(400us), 400us);
 }
 
 TEST(CausalBoundTest, FreshnessFollowsPollInterval) {

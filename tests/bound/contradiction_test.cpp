@@ -120,6 +120,29 @@ TEST_F(ContradictionTest, SmallLiesOfAlternatingPairsEndWithLies) {
   }
 }
 
+// Four servers that take turns look the same, if each lies whenever it answers this host.
+TEST_F(ContradictionTest, FourLiarsAreNotFollowedForALiarWindowEvenAfterARestart) {
+  set_liars({0, 1, 2, 3});
+  EXPECT_EQ(run_for(30s), 30);
+  ASSERT_TRUE(restart_from(save_state()));
+  estimator->require_full_quorum();
+  EXPECT_EQ(run_for(149s), 149);
+  set_liars({});
+  expect_recovery();
+}
+
+TEST_F(ContradictionTest, RecoversFromFrozenCounterAcrossARestart) {
+  true_time += 10s;
+  for (const std::size_t index : {0, 1, 2}) {
+    poll_server(index);
+  }
+  update_bound();
+  ASSERT_EQ(get_state(), AcquisitionState::kContradiction);
+  ASSERT_TRUE(restart_from(save_state()));
+  estimator->require_full_quorum();
+  expect_recovery();
+}
+
 TEST_F(ContradictionTest, RecoversFromFrozenCounter) {
   true_time += 10s;
   expect_recovery();

@@ -58,19 +58,21 @@ TEST_F(HonestShiftTest, HonestRoutesThatSwapTheirAsymmetryCostOnlyTheSizeOfTheSw
   }
 }
 
-// Each reply of a relay has the midpoint and the half-width of an interval whose ends move.
-TEST_F(HonestShiftTest, RelaysThatMoveWithinTheirAdvertisedErrorGetNoMargin) {
+// Each reply of a relay has the midpoint and the half-width of a proved interval. Its ends move
+// outward at the rate limits, and jump only inward.
+TEST_F(HonestShiftTest, RelaysWhoseEndsAgeAndNarrowGetNoMargin) {
   set_on_all_paths(&ScriptedPath::is_relay, true);
-  for (const Duration max_distance : {50us, 900us}) {
+  std::vector<std::array<Duration, 2>> distances(paths.size());
+  for (const unsigned mean_age_s : {5U, 90U}) {
     run_for(10min, [&] {
       for (std::size_t index = 0; index < paths.size(); ++index) {
         ASSERT_EQ(get_diagnostics().sources[index].shift_margin, 0us) << index;
-        if (random() % 8 == 0) {
-          const Duration early_distance = draw_duration(0us, max_distance);
-          const Duration late_distance = draw_duration(0us, max_distance);
-          paths[index].server_error = (late_distance - early_distance) / 2;
-          paths[index].root_distance = (late_distance + early_distance) / 2 + 1ns;
+        for (Duration& distance : distances[index]) {
+          distance = random() % mean_age_s == 0 ? draw_duration(0us, distance) : distance + 10us;
         }
+        const auto [early_distance, late_distance] = distances[index];
+        paths[index].server_error = (late_distance - early_distance) / 2;
+        paths[index].root_distance = (late_distance + early_distance) / 2 + 1ns;
       }
     });
   }

@@ -7,19 +7,15 @@
 #include <optional>
 
 #include "bound/bound_driver.h"
-#include "support/open_bug.h"
 
 namespace curlew {
 namespace {
 
 using namespace std::chrono_literals;
-using testing::Eq;
-using testing::Le;
 
 class MissingMarginTest : public testing::Test, public BoundDriver {
  protected:
   static constexpr std::size_t kNextLiarIndex = 4;
-  static constexpr const char* kJournalFile = "journal/bug-lie-starts-without-its-margin.md";
 
   MissingMarginTest() : BoundDriver({.server_count = 6}) {
     set_on_all_paths(&ScriptedPath::queue_mean, 0us);
@@ -59,13 +55,6 @@ class MissingMarginTest : public testing::Test, public BoundDriver {
     EXPECT_TRUE(bound);
     return to_microseconds(get_miss());
   }
-
-  /// The wrong end can last for a window, because each vote starts from the previous interval.
-  void expect_recovery() {
-    run_for(std::max<Duration>(4min, 41 * poll_interval));
-    EXPECT_TRUE(bound);
-    EXPECT_TRUE(is_covered());
-  }
 };
 
 TEST_F(MissingMarginTest, JumpOfTwiceTheToleranceKeepsTrueTime) {
@@ -75,23 +64,25 @@ TEST_F(MissingMarginTest, JumpOfTwiceTheToleranceKeepsTrueTime) {
   EXPECT_EQ(start_next_lie(330us), 0);
 }
 
-TEST_F(MissingMarginTest, JumpJustAboveTheToleranceGetsTooSmallAMargin) {
+TEST_F(MissingMarginTest, JumpJustAboveTheToleranceKeepsTrueTime) {
   set_delay(kNextLiarIndex, 175us);
   start_first_lies(330us);
   run_with_jitter(300us, 20);
-  EXPECT_OPEN_BUG(start_next_lie(330us), Eq(0), Le(180), kJournalFile);
-  expect_recovery();
+  EXPECT_EQ(start_next_lie(330us), 0);
+  checks_coverage = true;
+  run_for(4min);
 }
 
-TEST_F(MissingMarginTest, JumpWithinTheDriftOfASlowPollGetsNoMargin) {
+TEST_F(MissingMarginTest, JumpWithinTheProvedDriftOfASlowPollKeepsTrueTime) {
   poll_interval = 16s;
   for (std::size_t index = 2; index < paths.size(); ++index) {
     set_delay(index, 30us);
   }
   start_first_lies(100us);
   run_for(4s);
-  EXPECT_OPEN_BUG(start_next_lie(100us), Eq(0), Le(70), kJournalFile);
-  expect_recovery();
+  EXPECT_EQ(start_next_lie(100us), 0);
+  checks_coverage = true;
+  run_for(12min);
 }
 
 TEST_F(MissingMarginTest, JumpJustAfterARestartKeepsTrueTime) {
@@ -102,7 +93,27 @@ TEST_F(MissingMarginTest, JumpJustAfterARestartKeepsTrueTime) {
   EXPECT_EQ(start_next_lie(280us), 0);
 }
 
-TEST_F(MissingMarginTest, FalseDeclarationsRemoveAMarginFromTheUndeclaredBound) {
+TEST_F(MissingMarginTest, JumpDuringARestartKeepsTrueTime) {
+  start_first_lies(280us);
+  ASSERT_TRUE(restart_from(save_state()));
+  EXPECT_EQ(start_next_lie(280us), 0);
+}
+
+TEST_F(MissingMarginTest, JumpAfterARetractionKeepsTrueTime) {
+  start_first_lies(280us);
+  estimator->retract_exchanges(kNextLiarIndex, counter - 1s);
+  EXPECT_EQ(start_next_lie(280us), 0);
+}
+
+TEST_F(MissingMarginTest, JumpOfAClaimedRelayWithinTwiceItsRootDistanceKeepsTrueTime) {
+  set_delay(kNextLiarIndex, 20us);
+  paths[kNextLiarIndex].is_relay = true;
+  paths[kNextLiarIndex].root_distance = 200us;
+  start_first_lies(330us);
+  EXPECT_EQ(start_next_lie(330us), 0);
+}
+
+TEST_F(MissingMarginTest, FalseDeclarationsRemoveNoMarginFromTheUndeclaredBound) {
   set_delay(kNextLiarIndex, 20us);
   for (std::size_t index = 0; index < 2; ++index) {
     paths[index].min_delays = {.forward = 300us, .reverse = 600us};
@@ -112,7 +123,7 @@ TEST_F(MissingMarginTest, FalseDeclarationsRemoveAMarginFromTheUndeclaredBound) 
   ASSERT_GT(start_next_lie(150us), 0);
   const std::optional<Bound> undeclared = estimator->find_undeclared_bound();
   ASSERT_TRUE(undeclared);
-  EXPECT_OPEN_BUG(to_microseconds(undeclared->earliest - true_time), Le(0), Le(100), kJournalFile);
+  EXPECT_LE(to_microseconds(undeclared->earliest - true_time), 0);
   run_for(2s);
   EXPECT_LE(estimator->find_undeclared_bound().value().earliest, true_time);
 }

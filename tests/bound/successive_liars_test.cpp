@@ -140,6 +140,35 @@ TEST(SuccessiveLiarsTest, LargeLiesOfFourServersInTurnAreNoContradiction) {
   EXPECT_EQ(unanswered_count, 0);
 }
 
+TEST(SuccessiveLiarsTest, SingleBadRepliesOfEachServerAreNoContradiction) {
+  for (const Duration receive_error : {0ms, 200ms}) {
+    BoundDriver network({.server_count = 6});
+    network.run_for(1min);
+    for (std::size_t index = 0; index < 6; ++index) {
+      Exchange exchange = network.make_exchange(index).value();
+      exchange.server_receive += receive_error;
+      exchange.server_transmit += 200ms;
+      network.estimator->add_exchange(exchange);
+      EXPECT_EQ(network.run_for(10s), 0);
+    }
+    EXPECT_EQ(network.get_diagnostics().contradiction_count, 0);
+  }
+}
+
+TEST(SuccessiveLiarsTest, LiesThatEndedBeforeARestartDoNotAddToALaterOne) {
+  BoundDriver network({.server_count = 6});
+  network.run_for(1min);
+  for (const std::size_t index : {0, 1, 2}) {
+    ASSERT_TRUE(index < 2 || network.restart_from(network.save_state()));
+    EXPECT_EQ(network.run_for(5s), 0);
+    network.paths[index].server_error = 200ms;
+    EXPECT_EQ(network.run_for(5s), 0);
+    network.paths[index].server_error = 0ms;
+    EXPECT_EQ(network.run_for(5s), 0);
+  }
+  EXPECT_EQ(network.get_diagnostics().contradiction_count, 0);
+}
+
 // The check for a clock that follows a queue spans 400 s, so it can count both pairs.
 TEST(SuccessiveLiarsTest, LiarsThatImitateARateErrorDoNotMoveTheEstimate) {
   BoundDriver network({.server_count = 6});

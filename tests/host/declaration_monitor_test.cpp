@@ -189,6 +189,9 @@ TEST_F(DeclaredRouteTest, ThreeNearServersConfirmTheDeclarationsAfterAShortFreez
   run_for(1min);
   EXPECT_THAT(get_states(), Each(kTrusted));
   EXPECT_EQ(get_status().contradiction_count, 1U);
+  // The distant servers do not exclude the time before the freeze, so the shift margins stay.
+  EXPECT_LT(read_clock().get_bound_ns(), 250'000);
+  run_for(125s);
   EXPECT_LT(read_clock().get_bound_ns(), 50'000);
 }
 

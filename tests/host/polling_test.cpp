@@ -319,6 +319,8 @@ TEST_F(PollingTest, TwoReachableServersGiveHoldoverAndThenNoAnswer) {
 
 // A limit: the host has not seen the queue start, so its reversal has the timestamps of a lie.
 TEST_F(PollingTest, UnseenStandingQueueThatChangesItsDirectionCostsOneLiarWindow) {
+  // The calibration of the same boot has the paths without the queue.
+  reboot_machine(1min);
   for (TestServer& server : servers) {
     server.queue_mean = 30us;
     server.forward_delay += 1ms;

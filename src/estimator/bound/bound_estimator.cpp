@@ -34,7 +34,10 @@ void BoundEstimator::add_exchange(const Exchange& exchange) {
     start_acquisition(exchange.counter_receive);
   }
   const CounterTime now = std::max(exchange.counter_receive, window_->get_bound().get_counter());
-  if (exchange.counter_send < std::max(min_counter_send_, now - kLimitReplacementAge)) {
+  // Those of the pause after a contradiction still show whether the servers have returned.
+  const CounterTime min_send =
+      min_counter_send_ - (previous_bound_ ? kReacquisitionDelay : Duration{});
+  if (exchange.counter_send < std::max(min_send, now - kLimitReplacementAge)) {
     return;
   }
   log_exchange(exchange, now);
@@ -49,31 +52,55 @@ void BoundEstimator::add_exchange(const Exchange& exchange) {
 void BoundEstimator::log_exchange(const Exchange& exchange, CounterTime now) {
   const std::size_t index = exchange.server_index;
   const CausalBound& bound = window_->get_bound();
-  SourceMonitor& monitor = monitors_[index];
-  first_exchange_counter_ = first_exchange_counter_.value_or(exchange.counter_receive);
-  const bool was_excluded =
-      bound.get_verdict(index) == SourceVerdict::kFalseticker && bound.excludes_source(index, now);
   const ExchangeIncrements increments(exchange, bound.get_integrator());
   const SourceLimits limits =
       SourceLimits::from_exchange(exchange, bound.get_integrator(), increments);
+  const auto is_excluded = [this](const TimeInterval& interval, CounterTime counter) {
+    return is_proved_lie(interval, counter);
+  };
   const SourceMonitor::Finding finding =
-      monitor.check_exchange(exchange, increments, limits, bound);
+      monitors_[index].check_exchange(exchange, increments, limits, bound, is_excluded);
   if (finding != SourceMonitor::Finding::kConsistent) [[unlikely]] {
     window_->reset_server(index);
   }
-  if (finding != SourceMonitor::Finding::kContradictsItself) [[likely]] {
-    window_->add_exchange(exchange, limits);
+  if (finding == SourceMonitor::Finding::kContradictsItself ||
+      (previous_bound_ && compare_with_previous_bound(exchange, now)) ||
+      exchange.counter_send < min_counter_send_) [[unlikely]] {
+    return;
   }
-  if (was_excluded && finding != SourceMonitor::Finding::kContradictsItself &&
-      !bound.excludes_source(index, now)) [[unlikely]] {
-    monitor.explain_mark();
+  first_exchange_counter_ = first_exchange_counter_.value_or(exchange.counter_receive);
+  window_->add_exchange(exchange, limits);
+}
+
+bool BoundEstimator::compare_with_previous_bound(const Exchange& exchange, CounterTime now) {
+  const SourceMonitor& monitor = monitors_[exchange.server_index];
+  previous_bound_->add_exchange(exchange, monitor.get_fresh_until());
+  if (previous_bound_->has_counter_jump(votes_, now)) {
+    reset_monitors();
+    return false;
   }
+  return !get_snapshot() && previous_bound_->excludes_server(exchange.server_index) &&
+         monitor.get_shifts().has_margin(now);
+}
+
+// After a contradiction that precedes every bound, there is no offset for a margin to keep.
+bool BoundEstimator::is_proved_lie(const TimeInterval& interval, CounterTime counter) {
+  return (previous_bound_ ? previous_bound_->excludes_interval(interval, counter)
+                          : needs_full_quorum_) ||
+         (window_->get_bound().excludes_interval(interval, counter) &&
+          find_deciding_bound().excludes_interval(interval, counter));
+}
+
+// Behind relays that rest on declarations, there is no other bound that a margin could affect.
+const CausalBound& BoundEstimator::find_deciding_bound() {
+  const CausalBound* undeclared = window_->find_undeclared_bound();
+  return undeclared != nullptr && undeclared->get_snapshot() ? *undeclared : window_->get_bound();
 }
 
 // A server that the bound excludes is one of the tolerated liars, beside any whose lie is older
 // than its margin, once all other limits in the vote date from its lie. Its vote then needs no
 // margin. A later reply is not enough, because a queue can hide that its server's lie has ended.
-Interval<Duration> BoundEstimator::find_margin(std::size_t server_index, CounterTime now) const {
+Interval<Duration> BoundEstimator::find_margin(std::size_t server_index, CounterTime now) {
   const SourceMonitor& monitor = monitors_[server_index];
   if (!monitor.get_shifts().has_margin(now)) [[likely]] {
     return {};
@@ -84,7 +111,9 @@ Interval<Duration> BoundEstimator::find_margin(std::size_t server_index, Counter
     is_known_liar = index == server_index || !bound.get_source_interval(index, now) ||
                     bound.get_limits(index).get_oldest_send() >= monitor.get_steady_since();
   }
-  return is_known_liar ? Interval<Duration>{} : monitor.get_shifts().get_margin(now);
+  return is_known_liar && find_deciding_bound().excludes_source(server_index, now)
+             ? Interval<Duration>{}
+             : monitor.get_shifts().get_margin(now);
 }
 
 // A freeze of the counter shifts every server. A silent vote counts like a shifted one, so liars
@@ -94,14 +123,9 @@ bool BoundEstimator::has_common_shift(CounterTime now) const {
       [[likely]] {
     return false;
   }
-  std::bitset<kMaxServerCount> steady_votes;
-  for (std::size_t index = 0; index < monitors_.size(); ++index) {
-    if (now < monitors_[index].get_fresh_until() && !monitors_[index].has_recent_shift(now)) {
-      steady_votes.set(votes_.get_vote_index(index));
-    }
-  }
-  return votes_.get_vote_count() - steady_votes.count() > 2 * votes_.get_liar_count() &&
-         window_->get_bound().has_full_agreement(now);
+  return votes_.has_too_few_witnesses([&](std::size_t index) {
+    return now < monitors_[index].get_fresh_until() && !monitors_[index].has_recent_shift(now);
+  }) && window_->get_bound().has_full_agreement(now);
 }
 
 VoteRound BoundEstimator::prepare_round(CounterTime now) {
@@ -112,6 +136,9 @@ VoteRound BoundEstimator::prepare_round(CounterTime now) {
   if (std::ranges::none_of(monitors_, [now](const SourceMonitor& monitor) {
         return monitor.get_shifts().has_margin(now) || monitor.has_recent_shift(now);
       })) [[likely]] {
+    if (previous_bound_ && get_snapshot()) [[unlikely]] {
+      previous_bound_.reset();
+    }
     return round;
   }
   for (std::size_t index = 0; index < monitors_.size(); ++index) {
@@ -152,8 +179,9 @@ std::optional<Bound> BoundEstimator::update_bound(CounterTime now) {
 }
 
 std::optional<Bound> BoundEstimator::find_undeclared_bound() {
+  const CausalBound* bound = get_snapshot() ? window_->find_undeclared_bound() : nullptr;
   const std::optional<BoundSnapshot> snapshot =
-      get_snapshot() ? window_->find_undeclared_snapshot() : std::nullopt;
+      bound != nullptr ? bound->get_snapshot() : std::nullopt;
   return snapshot ? std::optional(make_bound(*snapshot, find_fresh_until())) : std::nullopt;
 }
 
@@ -178,7 +206,12 @@ bool BoundEstimator::can_narrow_bound(const Interval<Duration>& margins) const {
     limits[index] = bound.get_limits(index)
                         .get_interval(snapshot->counter, bound.get_integrator().get_integral())
                         .value_or(snapshot->time);
-    limits[index] = widen_by_offsets(limits[index], find_margin(index, snapshot->counter));
+    // A known liar had no margin in the last round.
+    if (const SourceMonitor& monitor = monitors_[index];
+        monitor.get_steady_since() > snapshot->counter || window_->get_log().has_margin(index)) {
+      limits[index] =
+          widen_by_offsets(limits[index], monitor.get_shifts().get_margin(snapshot->counter));
+    }
   }
   return votes_.has_quorum([&](std::size_t index) {
     return limits[index].low > snapshot->time.low + margins.low;
@@ -218,6 +251,23 @@ Duration BoundEstimator::find_quorum_poll_interval(CounterTime now) const {
 void BoundEstimator::handle_counter_discontinuity() {
   window_.reset();
   min_counter_send_ = {};
+  reset_monitors();
+}
+
+void BoundEstimator::discard_bound() {
+  keep_previous_bound();
+  window_.reset();
+}
+
+void BoundEstimator::keep_previous_bound() {
+  if (const auto snapshot = window_ ? window_->find_last_snapshot() : std::nullopt) {
+    previous_bound_.emplace(*snapshot, settings_.envelope, monitors_);
+  }
+}
+
+void BoundEstimator::reset_monitors() {
+  monitors_.assign(settings_.server_count, {});
+  previous_bound_.reset();
 }
 
 void BoundEstimator::reconfigure(const EstimatorSettings& settings,
@@ -226,10 +276,13 @@ void BoundEstimator::reconfigure(const EstimatorSettings& settings,
   settings_ = settings;
   votes_ = VoteMap(settings);
   min_delays_ = select_states(min_delays_, state_indexes, settings.server_count);
+  monitors_ = select_states(monitors_, state_indexes, settings.server_count);
+  if (previous_bound_) {
+    previous_bound_ = PreviousBound(previous_bound_->get_snapshot(), settings.envelope, monitors_);
+  }
   if (!window_) {
     return;
   }
-  monitors_ = select_states(monitors_, state_indexes, settings.server_count);
   ExchangeLog log = window_->get_log();
   log.select_servers(state_indexes, settings.server_count);
   log.replace_envelope(window_->get_settings().envelope, settings.envelope,
@@ -241,7 +294,7 @@ void BoundEstimator::reconfigure(const EstimatorSettings& settings,
   for (std::size_t index = 0; has_fewer_liars && index < settings.server_count; ++index) {
     log.reset_server(index);
     monitors_[index] =
-        SourceMonitor(monitors_[index].save_source(window_->get_bound().get_counter()));
+        SourceMonitor(monitors_[index].save_source(window_->get_bound().get_integrator()));
   }
   replace_log(std::move(log));
 }
@@ -258,11 +311,11 @@ std::bitset<kMaxServerCount> BoundEstimator::apply_correction(
   return corrected_servers;
 }
 
+// The server's monitor keeps those exchanges, or else a duplicate reply could hide a shift.
 void BoundEstimator::retract_exchanges(std::size_t server_index, CounterTime counter) {
   if (window_) {
     ExchangeLog log = window_->get_log();
     log.remove_exchanges(server_index, counter);
-    monitors_[server_index].forget_last_exchanges();
     replace_log(std::move(log));
   }
 }
@@ -293,24 +346,43 @@ bool BoundEstimator::has_window_for(CounterTime counter) const {
 
 void BoundEstimator::start_acquisition(CounterTime counter) {
   window_.emplace(settings_, counter);
-  monitors_.assign(settings_.server_count, {});
+  std::ranges::for_each(monitors_, &SourceMonitor::clear_marks);
   first_exchange_counter_.reset();
 }
 
 void BoundEstimator::handle_contradiction(CounterTime counter) {
   contradiction_count_ += is_contradicted_ ? 0 : 1;
   is_contradicted_ = needs_full_quorum_ = true;
+  keep_previous_bound();
+  if (!previous_bound_) {
+    reset_monitors();
+  }
   min_counter_send_ = counter + kReacquisitionDelay;
   start_acquisition(counter);
 }
 
 void BoundEstimator::save_state(ByteWriter& writer) const {
+  CounterTime counter = window_ ? window_->get_bound().get_counter() : CounterTime{};
   std::optional<SavedBound> saved;
-  if (const std::optional<BoundSnapshot> snapshot = get_snapshot()) {
+  if (get_snapshot()) {
     saved = {.log = window_->make_saved_log(),
-             .last_envelope = EarlierEnvelope{settings_.envelope, snapshot->counter}};
+             .last_envelope = EarlierEnvelope{settings_.envelope, counter}};
+  } else {
     for (const SourceMonitor& monitor : monitors_) {
-      saved->sources.push_back(monitor.save_source(snapshot->counter));
+      counter = std::max(counter, monitor.get_shifts().get_counter());
+    }
+    if (std::ranges::any_of(monitors_, [counter](const SourceMonitor& monitor) {
+          return monitor.get_shifts().has_margin(counter);
+        })) {
+      saved = {.log = {.start = counter}};
+    }
+  }
+  if (saved) {
+    for (const SourceMonitor& monitor : monitors_) {
+      saved->sources.push_back(monitor.save_source({settings_.envelope, counter}));
+    }
+    if (previous_bound_) {
+      saved->previous_bound = previous_bound_->get_snapshot();
     }
   }
   write_saved_bound(writer, saved);
@@ -318,27 +390,30 @@ void BoundEstimator::save_state(ByteWriter& writer) const {
 
 bool BoundEstimator::restore_state(ByteReader& reader, const RestoreContext& context) {
   std::optional<SavedBound> saved = read_saved_bound(reader, context.format_version);
-  if (!saved || !context.is_same_boot || saved->get_counter() > context.now ||
-      !votes_.has_saved_quorum(context.saved_server_indexes)) {
+  if (!saved || !context.is_same_boot || saved->get_counter() > context.now) {
     return !reader.has_failed();
   }
   const std::size_t server_count = settings_.server_count;
   monitors_.clear();
-  for (const SavedSource& source :
+  for (SavedSource& source :
        select_states(saved->sources, context.saved_server_indexes, server_count)) {
-    monitors_.emplace_back(source);
+    if (source.shifts.tracked && source.shifts.tracked->counter > context.now) {
+      source.shifts.tracked.reset();
+    }
+    monitors_.emplace_back(source).expect_reply(saved->get_counter(), context.now);
   }
-  // A quorum of marks would have been a contradiction, unless their lies were outvoted.
-  if (votes_.has_quorum(
-          [&](std::size_t index) { return monitors_[index].is_marked(saved->get_counter()); })) {
-    std::ranges::for_each(monitors_, &SourceMonitor::explain_mark);
+  if (!votes_.has_saved_quorum(context.saved_server_indexes)) {
+    return true;
+  }
+  if (saved->previous_bound) {
+    previous_bound_.emplace(*saved->previous_bound, settings_.envelope, monitors_);
   }
   ExchangeLog& log = saved->log;
   log.select_servers(context.saved_server_indexes, server_count);
   if (saved->last_envelope) {
     log.replace_envelope(saved->last_envelope->envelope, settings_.envelope, context.now);
   }
-  // The monitors cannot tell how far a server has shifted since the saved exchanges.
+  // The monitors may not see how far a server has shifted since the saved exchanges.
   log.open_resets.set();
   // An inherited interval has no exchanges that show its declarations.
   min_delays_ = select_states(context.min_delays, context.saved_server_indexes, server_count);

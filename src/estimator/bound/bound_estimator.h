@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "estimator/bound/bound_window.h"
+#include "estimator/bound/previous_bound.h"
 #include "estimator/bound/source_monitor.h"
 #include "estimator/estimator.h"
 
@@ -17,7 +18,10 @@ namespace curlew {
 class BoundEstimator {
  public:
   explicit BoundEstimator(const EstimatorSettings& settings)
-      : settings_(settings), votes_(settings), min_delays_(settings.server_count) {}
+      : settings_(settings),
+        votes_(settings),
+        monitors_(settings.server_count),
+        min_delays_(settings.server_count) {}
 
   /// Whether `exchange` declares less than an earlier one of its server did. weaken_delays() must
   /// then precede add_exchange().
@@ -42,6 +46,8 @@ class BoundEstimator {
   /// Also discards the rate limits: a migration or a new calibration by the kernel changes the
   /// counter's frequency, and the nominal limits suffice for a bound from one round of replies.
   void handle_counter_discontinuity();
+
+  void discard_bound();
 
   void reconfigure(const EstimatorSettings& settings, const StateIndexes& state_indexes);
   /// Returns the servers whose logged exchanges now have a larger error, or no longer count.
@@ -85,9 +91,19 @@ class BoundEstimator {
   /// Replays `log`. If it contradicts the settings, the acquisition starts again, and needs the
   /// full quorum.
   void replace_log(ExchangeLog log);
+  /// Keeps the window's last interval, if the shift margins may be those of a counter jump.
+  void keep_previous_bound();
+  void reset_monitors();
+  /// Returns whether `exchange` must not vote, because it would follow a shift that liars in turns
+  /// may have caused.
+  [[nodiscard]] bool compare_with_previous_bound(const Exchange& exchange, CounterTime now);
   void log_exchange(const Exchange& exchange, CounterTime now);
+  /// The ExclusionTest of the shift margins.
+  [[nodiscard]] bool is_proved_lie(const TimeInterval& interval, CounterTime counter);
+  /// Returns the bound without declarations, so that one set of margins serves both bounds.
+  [[nodiscard]] const CausalBound& find_deciding_bound();
   [[nodiscard]] VoteRound prepare_round(CounterTime now);
-  [[nodiscard]] Interval<Duration> find_margin(std::size_t server_index, CounterTime now) const;
+  [[nodiscard]] Interval<Duration> find_margin(std::size_t server_index, CounterTime now);
   [[nodiscard]] bool has_common_shift(CounterTime now) const;
   /// Returns the counter value until which more agreeing servers are fresh than may lie.
   [[nodiscard]] CounterTime find_fresh_until() const;
@@ -98,8 +114,10 @@ class BoundEstimator {
   EstimatorSettings settings_;
   VoteMap votes_;
   std::optional<BoundWindow> window_;
-  /// By server index, while `window_` is set.
+  /// By server index. Their margins outlast the window.
   std::vector<SourceMonitor> monitors_;
+  /// Set from the end of a window until the margins have expired, or have been dropped.
+  std::optional<PreviousBound> previous_bound_;
   /// By server index. No logged exchange has larger ones.
   std::vector<MinDelays> min_delays_;
   /// Exchanges that were sent before this counter value are ignored.

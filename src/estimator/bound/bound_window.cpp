@@ -53,6 +53,7 @@ bool BoundWindow::close_round(VoteRound round) {
   round.reset_servers = std::exchange(log_.open_resets, {});
   round.end_index = log_.exchanges.size();
   if (!bound_.close_round(log_.rounds.emplace_back(std::move(round)))) {
+    log_.rounds.pop_back();
     return false;
   }
   if (log_.rounds.size() - compacted_round_count_ < kMaxNewRoundCount) [[likely]] {
@@ -107,18 +108,28 @@ ExchangeLog BoundWindow::make_saved_log() const {
   return compact_log(CounterTime::min(), bound_.get_integrator().get_drift());
 }
 
-std::optional<BoundSnapshot> BoundWindow::find_undeclared_snapshot() {
+const CausalBound* BoundWindow::find_undeclared_bound() {
   const std::size_t round_count = log_.rounds.size();
   if (undeclared_round_count_ == 0) {
     if (!log_.has_declaration()) {
-      return bound_.get_snapshot();
+      return &bound_;
     }
     undeclared_bound_ = CausalBound::replay_rounds(log_, settings_, DeclarationMode::kIgnored);
   } else if (undeclared_bound_ && !undeclared_bound_->add_rounds(log_, undeclared_round_count_)) {
     undeclared_bound_.reset();
   }
   undeclared_round_count_ = round_count;
-  return undeclared_bound_ ? undeclared_bound_->get_snapshot() : std::nullopt;
+  return undeclared_bound_ ? &*undeclared_bound_ : nullptr;
+}
+
+std::optional<BoundSnapshot> BoundWindow::find_last_snapshot() const {
+  for (const DeclarationMode mode : {DeclarationMode::kIgnored, DeclarationMode::kApplied}) {
+    if (const auto bound = CausalBound::replay_rounds(log_, settings_, mode);
+        bound && bound->get_snapshot()) {
+      return bound->get_snapshot();
+    }
+  }
+  return std::nullopt;
 }
 
 }  // namespace curlew

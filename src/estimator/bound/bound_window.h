@@ -52,9 +52,13 @@ class BoundWindow {
   /// Returns the log with its rounds merged as far as the bound permits.
   [[nodiscard]] ExchangeLog make_saved_log() const;
 
-  /// Returns the result of the last vote without any declaration. It replays only the rounds that
-  /// are new since the last call.
-  [[nodiscard]] std::optional<BoundSnapshot> find_undeclared_snapshot();
+  /// Returns the bound as of the last vote without any declaration, or null if that log is a
+  /// contradiction. It replays only the rounds that are new since the last call.
+  [[nodiscard]] const CausalBound* find_undeclared_bound();
+
+  /// Returns the last interval before the round that failed, if any did. It rests on no
+  /// declaration, unless there is none otherwise.
+  [[nodiscard]] std::optional<BoundSnapshot> find_last_snapshot() const;
 
   [[nodiscard]] const EstimatorSettings& get_settings() const { return settings_; }
   [[nodiscard]] const ExchangeLog& get_log() const { return log_; }

@@ -76,6 +76,8 @@ class DriftIntegrator {
   [[nodiscard]] CounterTime get_counter() const { return counter_; }
   [[nodiscard]] const DriftInterval& get_drift() const { return drift_; }
 
+  [[nodiscard]] const DriftInterval& get_nominal_limits() const { return nominal_drift_; }
+
   [[nodiscard]] double get_max_drift_change(double seconds) const {
     return select_min(change_limit_ * seconds, max_drift_change_);
   }

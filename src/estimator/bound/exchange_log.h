@@ -85,6 +85,12 @@ struct ExchangeLog {
     return get_exchanges(round_index, round_index + 1);
   }
 
+  /// Whether the server had a margin in the last round.
+  [[nodiscard]] bool has_margin(std::size_t server_index) const {
+    return !rounds.empty() && !rounds.back().margins.empty() &&
+           rounds.back().margins[server_index] != Interval<Duration>{};
+  }
+
   /// Adds `exchange` to the open round.
   void add_exchange(const Exchange& exchange) { exchanges.emplace_back(exchange); }
 

@@ -99,6 +99,7 @@ void visit_tagged_fields(MaybeConst<SavedSource> auto& source, auto&& visitor) {
   }
   visitor(5, source.poll_interval);
   visitor(6, source.shifts.round_trips);
+  visitor(7, source.shifts.tracked);
 }
 
 void visit_tagged_fields(MaybeConst<EarlierEnvelope> auto& earlier, auto&& visitor) {
@@ -121,6 +122,7 @@ void visit_tagged_fields(MaybeConst<BoundMessage> auto& saved, auto&& visitor) {
   visitor(5, saved.sources);
   visitor(6, saved.last_envelope);
   visitor(7, saved.log.earlier_envelope);
+  visitor(8, saved.previous_bound);
 }
 
 namespace {
@@ -144,7 +146,8 @@ SavedBound from_bound_message(BoundMessage message) {
     }
     log.rounds.emplace_back(round).end_index = log.exchanges.size();
   }
-  return {std::move(log), std::move(message.sources), message.last_envelope};
+  return {std::move(log), std::move(message.sources), message.last_envelope,
+          message.previous_bound};
 }
 
 /// Reads the layout of versions 2 to 5.
@@ -208,17 +211,24 @@ bool is_valid_envelope(const std::optional<EarlierEnvelope>& earlier) {
          is_supported(envelope.rate_change_limit_ppb_per_s);
 }
 
-bool is_valid_log(const ExchangeLog& log) {
+constexpr Interval<CounterTime> kSupportedCounters{{}, CounterTime{kTimestampLimit}};
+
+bool is_valid_snapshot(const BoundSnapshot& snapshot) {
   // A counter at half of its nominal frequency has this drift.
   constexpr DriftInterval kSupportedDrifts{-1e9, 1e9};
-  constexpr Interval<CounterTime> kSupportedCounters{{}, CounterTime{kTimestampLimit}};
+  const auto& [counter, time, drift] = snapshot;
+  return kSupportedCounters.contains(counter) && kSupportedTimes.contains(time.low) &&
+         kSupportedTimes.contains(time.high) && !time.is_empty() && !drift.is_empty() &&
+         kSupportedDrifts.contains(drift.low) && kSupportedDrifts.contains(drift.high);
+}
+
+bool is_valid_log(const ExchangeLog& log) {
   CounterTime previous;
   const auto is_valid_bound = [&](const InheritedBound& bound) {
-    const auto& [counter, time, drift] = bound.snapshot;
+    const CounterTime counter = bound.snapshot.counter;
     return Interval<CounterTime>{std::exchange(previous, bound.start), counter}.contains(
                bound.start) &&
-           counter == log.start && !time.is_empty() && !drift.is_empty() &&
-           kSupportedDrifts.contains(drift.low) && kSupportedDrifts.contains(drift.high);
+           counter == log.start && is_valid_snapshot(bound.snapshot);
   };
   const auto is_valid_round = [&](std::size_t index) {
     const VoteRound& round = log.rounds[index];
@@ -248,7 +258,14 @@ void clamp_values(SavedBound& saved) {
   const auto clamp_duration = [](Duration& duration) {
     duration = std::clamp<Duration>(duration, {}, std::chrono::days{1});
   };
+  const auto drop_invalid_snapshot = [](std::optional<BoundSnapshot>& snapshot) {
+    if (snapshot && !is_valid_snapshot(*snapshot)) {
+      snapshot.reset();
+    }
+  };
+  drop_invalid_snapshot(saved.previous_bound);
   for (SavedSource& source : saved.sources) {
+    drop_invalid_snapshot(source.shifts.tracked);
     clamp_duration(source.shifts.margin);
     clamp_duration(source.poll_interval);
     std::ranges::for_each(source.shifts.round_trips, clamp_duration);

@@ -23,6 +23,8 @@ struct SavedBound {
   std::vector<SavedSource> sources;
   /// The one of the last vote. Versions 2 to 5 have none.
   std::optional<EarlierEnvelope> last_envelope;
+  /// The last interval before a recent contradiction.
+  std::optional<BoundSnapshot> previous_bound;
 };
 
 void write_saved_bound(ByteWriter& writer, const std::optional<SavedBound>& saved);

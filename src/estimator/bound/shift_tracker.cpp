@@ -1,6 +1,7 @@
 #include "estimator/bound/shift_tracker.h"
 
 #include <algorithm>
+#include <cstdlib>
 #include <span>
 #include <utility>
 
@@ -17,14 +18,25 @@ Duration clamp_offset(Duration offset) {
   return std::clamp(offset, -kMaxShiftOffset, kMaxShiftOffset);
 }
 
-/// Returns how far the server's time may jump without a shift. Only a relay's moves across its
-/// whole advertised error; any other server could hide a lie of that error's size in such a jump.
-Duration get_free_movement(const Exchange& exchange) {
+/// So many shifts in one direction, each at the next exchange, show wrong drift limits.
+constexpr int kMaxConsecutiveShiftCount = 6;
+
+/// A queue in the first exchange of a lie hides a part of it, which these next ones show.
+constexpr std::size_t kShiftExchangeCount = 4;
+
+/// From this poll interval on, the proved drift of a distant server can hide a lie that the bound's
+/// rate limits show. Its route is then assumed to be constant between shifts.
+constexpr Duration kMinSlowPollInterval = std::chrono::seconds{2};
+
+/// Returns how far the server's time may jump without a shift. A server could hide a lie in a jump
+/// across a larger advertised error. A relay's interval grows gradually and narrows at once, so it
+/// may also use `slack`, by which its opposite end was already outside the tracked one.
+Duration get_free_movement(const Exchange& exchange, Duration slack = {}) {
   // One step of NTP's root distance, with the rounding tolerance.
   constexpr Duration kMaxFreeError{15'310};
-  const Duration error = get_max_honest_error(exchange);
   const bool is_relay = exchange.advertised_error && exchange.advertised_error->is_relay;
-  return 2 * (is_relay ? error : std::min(error, kMaxFreeError));
+  return std::min(2 * get_max_honest_error(exchange),
+                  2 * kMaxFreeError + (is_relay ? slack : Duration{}));
 }
 
 }  // namespace
@@ -34,12 +46,21 @@ ShiftTracker::ShiftTracker(const SavedShifts& saved)
   for (const Duration round_trip : saved.round_trips) {
     add_round_trip(round_trip);
   }
+  if (saved.tracked) {
+    limits_ = saved.tracked->time;
+    counter_ = saved.tracked->counter;
+    drift_ = {counter_, saved.tracked->drift};
+  }
 }
 
-SavedShifts ShiftTracker::save_shifts(CounterTime counter) const {
-  SavedShifts saved{std::max(get_offsets(counter).get_width(),
-                             counter < restored_expiry_ ? restored_margin_ : Duration{}),
+SavedShifts ShiftTracker::save_shifts(const DriftIntegrator& integrator) const {
+  const CounterTime counter = integrator.get_counter();
+  SavedShifts saved{clamp_offset(std::min(get_offsets(counter).get_width(), kMaxShiftOffset) +
+                                 get_symmetric_margin(counter)),
                     expiry_};
+  if (limits_) {
+    saved.tracked = {counter_, *limits_, drift_.get_drift(counter_, integrator)};
+  }
   for (std::size_t age = std::min(added_count_, kRoundTripCount); age > 0; --age) {
     saved.round_trips.push_back(round_trips_[(added_count_ - age) % kRoundTripCount]);
   }
@@ -68,9 +89,6 @@ std::optional<Duration> ShiftTracker::find_jitter() const {
                                      : std::min(jitter, sorted[2 * kQuartileCount] - sorted[0]);
 }
 
-// The result rises from zero to the whole deficit four times as fast as `width` falls. Other
-// servers affect the drift limits and so `width`, and a step here would let them switch a margin
-// on.
 Duration ShiftTracker::measure_shift(Duration width, Duration expected_width, Duration min_width,
                                      Duration aging) const {
   if (width >= std::max(std::min(min_width, expected_width - kMinShift), Duration{})) [[likely]] {
@@ -82,38 +100,36 @@ Duration ShiftTracker::measure_shift(Duration width, Duration expected_width, Du
                                                       expected_width - kMinShift - *jitter / 2}),
                                             Duration{})
                                  : Duration{};
-  const Duration excess = std::max(threshold - width, Duration{});
   // The queues and the opposite limit's age each hide a part of the shift.
-  const Duration max_hidden_shift =
-      expected_width - threshold + jitter.value_or(Duration{}) + aging;
-  return excess + std::min(3 * std::min(excess, kLiarWindow), max_hidden_shift);
+  return width < threshold ? expected_width - width + jitter.value_or(Duration{}) + aging
+                           : Duration{};
 }
 
-void ShiftTracker::advance_limits(CounterTime counter, const Interval<Duration>& increment,
-                                  const TimeInterval& measured, const DriftIntegrator& integrator) {
+void ShiftTracker::advance_limits(CounterTime counter, const TimeInterval& measured,
+                                  const DriftIntegrator& integrator) {
   const CounterTime last = std::exchange(counter_, std::max(counter, counter_));
   if (!limits_ || counter_ - last > kLiarWindow) [[unlikely]] {
     limits_ = measured;
     ends_ = {};
+    drift_.discard_samples();
     return;
   }
-  const Interval<Duration> elapsed =
-      counter_ == counter ? DriftIntegrator::get_elapsed(integrator.get_increment(last), increment)
-                          : integrator.get_elapsed(last, counter_);
+  const Interval<Duration> elapsed = drift_.get_elapsed(last, counter_, integrator);
   limits_ = limits_->advance_by(elapsed);
   ends_.low.growth += elapsed.get_width();
   ends_.high.growth += elapsed.get_width();
 }
 
-bool ShiftTracker::add_exchange(const Exchange& exchange, const ExchangeIncrements& increments,
-                                const CausalBound& bound) {
+bool ShiftTracker::add_exchange(const Exchange& exchange, Duration poll_interval,
+                                const DriftIntegrator& integrator,
+                                const ExclusionTest& is_excluded) {
   const Duration error = get_max_honest_error(exchange);
   const TimeInterval measured{
       exchange.server_transmit - error,
       exchange.server_receive + error +
-          DriftIntegrator::get_elapsed(increments.send, increments.receive).high};
+          drift_.get_elapsed(exchange.counter_send, exchange.counter_receive, integrator).high};
   add_round_trip(std::clamp<Duration>(measured.get_width() - 2 * error, {}, kLiarWindow));
-  advance_limits(exchange.counter_receive, increments.receive, measured, bound.get_integrator());
+  advance_limits(exchange.counter_receive, measured, integrator);
   const TimeInterval previous = std::exchange(*limits_, limits_->intersect_with(measured));
   const Duration width = limits_->get_width();
   const Duration path_width = min_round_trip_ + 2 * error;
@@ -123,7 +139,7 @@ bool ShiftTracker::add_exchange(const Exchange& exchange, const ExchangeIncremen
   Duration max_direct_width = std::max(path_width, width);
   if (is_low_set != is_high_set) {
     const End& kept_end = is_low_set ? ends_.high : ends_.low;
-    const Duration kept_width = kept_end.get_direct_width();
+    const Duration kept_width = kept_end.get_direct_width() + 2 * error;
     const bool is_long_detour = path_width / 2 > kept_width;
     // A long detour that moves to the other direction only in part may be a freeze of the counter.
     const bool is_partial_swap = is_long_detour && width - kept_width > path_width / 8;
@@ -133,45 +149,104 @@ bool ShiftTracker::add_exchange(const Exchange& exchange, const ExchangeIncremen
     const Duration max_width = is_partial_swap ? path_width : std::min(path_width, kept_width);
     const Duration expected_width =
         width < Duration::zero() ? path_width : std::clamp(earlier_width, {}, max_width);
-    shift = measure_shift(width, expected_width, path_width - get_free_movement(exchange),
+    shift = measure_shift(width, expected_width,
+                          path_width - get_free_movement(exchange, kept_end.slack),
                           std::clamp(earlier_width - expected_width, {}, kept_end.growth / 2));
     if (shift > Duration::zero()) [[unlikely]] {
-      apply_shift(is_low_set ? shift : -shift, previous, measured, path_width, bound);
+      apply_shift(is_low_set ? shift : -shift, previous, measured, path_width, is_excluded);
     }
     if (is_long_detour && !is_partial_swap && width >= Duration::zero()) {
       max_direct_width = std::max(kept_width, width + shift);
     }
   }
+  const Duration signed_shift = is_low_set ? shift : -shift;
+  const Interval<Duration> movements{measured.low - previous.low, previous.high - measured.high};
+  complete_shift(signed_shift,
+                 {movements.low - ends_.low.growth / 2, movements.high - ends_.high.growth / 2});
+  ends_.low.slack = std::clamp(limits_->low - measured.low, {}, kRootDistanceLimit);
+  ends_.high.slack = std::clamp(measured.high - limits_->high, {}, kRootDistanceLimit);
   if (is_low_set) {
-    ends_.low.set_limit(measured.low - previous.low, path_width, max_direct_width);
+    ends_.low.set_limit(movements.low, min_round_trip_, max_direct_width - 2 * error);
   }
   if (is_high_set) {
-    ends_.high.set_limit(previous.high - measured.high, path_width, max_direct_width);
+    ends_.high.set_limit(movements.high, min_round_trip_, max_direct_width - 2 * error);
   }
+  // The lowest round trip may include a wait in either direction.
+  const std::optional<Duration> jitter =
+      poll_interval >= kMinSlowPollInterval ? find_jitter() : std::nullopt;
+  const Duration constant_width =
+      jitter ? path_width - get_free_movement(exchange) - *jitter - kMinShift / 2 : Duration{};
+  update_drift({counter_, measured, std::max(constant_width, Duration{})}, signed_shift,
+               integrator);
   return shift > Duration::zero();
+}
+
+void ShiftTracker::complete_shift(Duration shift, const Interval<Duration>& movements) {
+  if (shift != Duration::zero()) [[unlikely]] {
+    const bool is_forward = shift > Duration::zero();
+    if (std::exchange(was_shift_forward_, is_forward) != is_forward ||
+        added_count_ > shift_end_count_) {
+      shift_surplus_ = {};
+    } else {
+      // Repeated shifts may come from wrong drift limits.
+      drift_.discard_assumption();
+    }
+    shift_surplus_ = clamp_offset(shift_surplus_ + clamp_offset(abs(shift)));
+    shift_end_count_ = added_count_ + kShiftExchangeCount;
+  } else if (added_count_ > shift_end_count_) [[likely]] {
+    return;
+  }
+  shift_surplus_ -=
+      std::clamp(was_shift_forward_ ? movements.low : movements.high, {}, kMaxShiftOffset);
+  if (shift_surplus_ < Duration::zero()) {
+    const Duration rest = std::exchange(shift_surplus_, {});
+    move_ranges(Interval<Duration>{}.extend_to(was_shift_forward_ ? -rest : rest));
+  }
+}
+
+void ShiftTracker::update_drift(const ServerDriftTracker::Sample& sample, Duration shift,
+                                const DriftIntegrator& integrator) {
+  if (shift == Duration::zero()) [[likely]] {
+    consecutive_shift_count_ = 0;
+  } else {
+    consecutive_shift_count_ = shift > Duration::zero() ? std::max(consecutive_shift_count_, 0) + 1
+                                                        : std::min(consecutive_shift_count_, 0) - 1;
+    drift_.discard_samples();
+  }
+  if (std::abs(consecutive_shift_count_) == kMaxConsecutiveShiftCount) [[unlikely]] {
+    // Further steps will pass for drift, so the server must not vote until the earlier lies expire.
+    drift_ = {};
+    restored_margin_ = kMaxShiftOffset;
+    restored_expiry_ = expiry_;
+  }
+  drift_.add_sample(sample, integrator);
 }
 
 void ShiftTracker::apply_shift(Duration shift, const TimeInterval& previous,
                                const TimeInterval& measured, Duration path_width,
-                               const CausalBound& bound) {
+                               const ExclusionTest& is_excluded) {
   const bool is_forward = shift > Duration::zero();
   Duration& retraction = (is_forward ? ends_.high : ends_.low).retraction;
   retraction = clamp_offset(retraction + clamp_offset(std::chrono::abs(shift)));
   (is_forward ? limits_->high : limits_->low) += shift;
   Interval<Duration> shifts{shift, shift};
   expiry_ = counter_ + kLiarWindow;
-  if (!bound.excludes_interval(previous, counter_)) {
+  if (!is_excluded(previous, counter_)) {
     if (counter_ >= current_range_.start + kLiarWindow || counter_ >= current_range_.expiry) {
       previous_range_ = std::exchange(current_range_, {.start = counter_});
     }
     current_range_.offsets = current_range_.offsets.extend_to(Duration{});
     current_range_.expiry = expiry_;
-  } else if (!bound.excludes_interval(measured, counter_)) {
+  } else if (!is_excluded(measured, counter_)) {
     // The server has returned. A queue in this exchange counts now, and not as a further shift.
     const Duration wait = std::min(measured.get_width() - path_width, kLiarWindow);
     shifts = shifts.extend_to(shift + (is_forward ? wait : -wait));
     limits_ = measured;
   }
+  move_ranges(shifts);
+}
+
+void ShiftTracker::move_ranges(const Interval<Duration>& shifts) {
   for (OffsetRange* range : {&current_range_, &previous_range_}) {
     range->offsets = {clamp_offset(range->offsets.low - shifts.high),
                       clamp_offset(range->offsets.high - shifts.low)};
@@ -205,10 +280,9 @@ Interval<Duration> ShiftTracker::get_margin(CounterTime counter) const {
   if (!has_margin(counter)) {
     return {};
   }
-  const Interval<Duration> offsets = get_offsets(counter).extend_to(
-      Interval<Duration>{}.widen_by(counter < restored_expiry_ ? restored_margin_ : Duration{}));
-  return {clamp_offset(offsets.low - ends_.low.retraction),
-          clamp_offset(offsets.high + ends_.high.retraction)};
+  const Interval<Duration> offsets = get_offsets(counter).widen_by(get_symmetric_margin(counter));
+  return {clamp_offset(clamp_offset(offsets.low) - ends_.low.retraction),
+          clamp_offset(clamp_offset(offsets.high) + ends_.high.retraction)};
 }
 
 }  // namespace curlew

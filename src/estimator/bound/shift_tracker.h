@@ -2,10 +2,13 @@
 
 #include <array>
 #include <cstddef>
+#include <functional>
 #include <optional>
 #include <vector>
 
-#include "estimator/bound/causal_bound.h"
+#include "estimator/bound/exchange_log.h"
+#include "estimator/bound/fault_model.h"
+#include "estimator/bound/server_drift_tracker.h"
 
 namespace curlew {
 
@@ -16,16 +19,22 @@ struct SavedShifts {
   CounterTime expiry;
   /// The latest ones, oldest first, so that the next shift counts at once.
   std::vector<Duration> round_trips;
+  /// The tracked interval and the server's drift limits, which show a shift during the gap.
+  std::optional<BoundSnapshot> tracked;
 };
 
+/// Returns whether true time is proved to be outside an interval, which is a claim about a counter
+/// value. The proof rests on no declaration.
+using ExclusionTest = std::function<bool(const TimeInterval&, CounterTime)>;
+
 /// Measures how far one server's timestamps have shifted, so that liars who take turns are not
-/// counted together. See journal/shift-margins.md.
+/// counted together. See journal/shift-margins.md and journal/own-exchange-margins.md.
 ///
 /// Invariant: the tracked interval, which is the intersection of the server's limits, is never
 /// narrower than the path's round trip, less a tolerance. An honest server on a constant route
-/// keeps that by itself, and so does a relay that moves within its advertised error. Otherwise the
-/// new limit moves the opposite one, and that movement is a shift. With its margin, the server's
-/// vote includes each offset of the last kLiarWindow at which it may have been honest.
+/// keeps that by itself. Otherwise the new limit moves the opposite one, and that movement is a
+/// shift. With its margin, the server's vote includes each offset of the last kLiarWindow at which
+/// it may have been honest. An honest server's margin depends only on its own exchanges.
 class ShiftTracker {
  public:
   static constexpr std::size_t kRoundTripCount = 16;
@@ -33,17 +42,17 @@ class ShiftTracker {
   ShiftTracker() = default;
   explicit ShiftTracker(const SavedShifts& saved);
 
-  [[nodiscard]] SavedShifts save_shifts(CounterTime counter) const;
+  [[nodiscard]] SavedShifts save_shifts(const DriftIntegrator& integrator) const;
 
-  /// Returns whether `exchange`, which `bound` does not have yet, shows a shift.
-  bool add_exchange(const Exchange& exchange, const ExchangeIncrements& increments,
-                    const CausalBound& bound);
+  /// Returns whether `exchange` shows a shift. Of `integrator`, it reads only the envelope.
+  bool add_exchange(const Exchange& exchange, Duration poll_interval,
+                    const DriftIntegrator& integrator, const ExclusionTest& is_excluded);
 
   /// Call when the vote has dropped the server's earlier limits.
   void handle_reset() { ends_.low.retraction = ends_.high.retraction = {}; }
 
-  /// Call when the server's last exchanges have turned out to be false.
-  void discard_limits() { limits_.reset(); }
+  /// Returns that of the last exchange.
+  [[nodiscard]] CounterTime get_counter() const { return counter_; }
 
   [[nodiscard]] bool has_margin(CounterTime counter) const { return counter < expiry_; }
 
@@ -55,15 +64,18 @@ class ShiftTracker {
     /// Includes any delay that the direction may have gained while no exchange set this end.
     [[nodiscard]] Duration get_direct_width() const;
     /// An exchange has moved this end inward by `movement`, and true time is within `max_width`.
+    /// Neither width includes the server's error.
     void set_limit(Duration movement, Duration path_width, Duration max_width);
 
     /// Of the interval's width, from the drift limits, since an exchange last set this end.
     Duration growth{};
-    /// True time is within this distance of the end: the path's width, without any detour that
-    /// only the opposite direction has taken.
+    /// True time is within this distance of the end, and twice the server's error: the path's
+    /// width, without any detour that only the opposite direction has taken.
     Duration direct_width = kMaxShiftOffset;
     /// How far shifts have left the end outside the server's tightest limit.
     Duration retraction{};
+    /// How far the last exchange's limit was outside the end.
+    Duration slack{};
   };
 
   /// Earlier offsets of the server, relative to the current one.
@@ -82,18 +94,36 @@ class ShiftTracker {
   [[nodiscard]] Duration measure_shift(Duration width, Duration expected_width, Duration min_width,
                                        Duration aging) const;
   /// Starts again from `measured` if the limits are unset or older than kLiarWindow.
-  /// `increment` is that of `integrator` up to `counter`.
-  void advance_limits(CounterTime counter, const Interval<Duration>& increment,
-                      const TimeInterval& measured, const DriftIntegrator& integrator);
+  void advance_limits(CounterTime counter, const TimeInterval& measured,
+                      const DriftIntegrator& integrator);
   /// The exchange with the limits `measured` has moved the server by `shift` from `previous`.
   void apply_shift(Duration shift, const TimeInterval& previous, const TimeInterval& measured,
-                   Duration path_width, const CausalBound& bound);
+                   Duration path_width, const ExclusionTest& is_excluded);
+  /// An exchange has moved the low end inward by `movements.low`, and the high end by
+  /// `movements.high`, beyond their aging. `shift` is zero if it shows none.
+  void complete_shift(Duration shift, const Interval<Duration>& movements);
+  /// Moves the earlier offsets relative to the current one, which has changed by `shifts`.
+  void move_ranges(const Interval<Duration>& shifts);
+  /// `shift` is zero if the exchange behind `sample` shows none.
+  void update_drift(const ServerDriftTracker::Sample& sample, Duration shift,
+                    const DriftIntegrator& integrator);
+  [[nodiscard]] Duration get_symmetric_margin(CounterTime counter) const {
+    return counter < restored_expiry_ ? restored_margin_ : Duration{};
+  }
   [[nodiscard]] Interval<Duration> get_offsets(CounterTime counter) const;
 
   /// At `counter_`, and without declared delays.
   std::optional<TimeInterval> limits_;
   CounterTime counter_;
   Interval<End> ends_;
+  ServerDriftTracker drift_;
+  /// The latest exchanges that all shifted in one direction; negative if that is backward.
+  int consecutive_shift_count_ = 0;
+  bool was_shift_forward_ = false;
+  /// By how much the last shifts exceed the movement of the limit that showed them.
+  Duration shift_surplus_{};
+  /// The value of `added_count_` up to which that movement belongs to the shift.
+  std::size_t shift_end_count_ = 0;
   /// A ring buffer.
   std::array<Duration, kRoundTripCount> round_trips_{};
   std::size_t added_count_ = 0;
@@ -102,6 +132,7 @@ class ShiftTracker {
   /// Each takes offsets for one kLiarWindow, so that errors in the sizes of shifts do not add up.
   OffsetRange current_range_;
   OffsetRange previous_range_;
+  /// For offsets whose direction is unknown.
   Duration restored_margin_{};
   CounterTime restored_expiry_;
   CounterTime expiry_;

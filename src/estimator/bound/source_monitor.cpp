@@ -17,25 +17,21 @@ void SourceMonitor::update_poll_interval(const Exchange& exchange) {
   last_counter_ = exchange.counter_receive;
 }
 
-void SourceMonitor::set_mark(CounterTime expiry) {
-  mark_expiry_ = std::max(mark_expiry_, expiry);
-  is_mark_explained_ = false;
-}
-
 SourceMonitor::Finding SourceMonitor::check_exchange(const Exchange& exchange,
                                                      const ExchangeIncrements& increments,
                                                      const SourceLimits& limits,
-                                                     const CausalBound& bound) {
+                                                     const CausalBound& bound,
+                                                     const ExclusionTest& is_excluded) {
   update_poll_interval(exchange);
   const DriftIntegrator& integrator = bound.get_integrator();
   const CounterTime counter = exchange.counter_receive;
   const Interval<Duration> received_integral =
       integrator.get_integral().advance_by(increments.receive);
   if (limits.normalized.advance_by(received_integral).is_empty()) [[unlikely]] {
-    set_mark(limits.low.expiry);
+    mark_expiry_ = std::max(mark_expiry_, limits.low.expiry);
     return Finding::kContradictsItself;
   }
-  if (shifts_.add_exchange(exchange, increments, bound)) [[unlikely]] {
+  if (shifts_.add_exchange(exchange, poll_interval_, integrator, is_excluded)) [[unlikely]] {
     recent_shift_expiry_ = counter + kRecentShiftAge;
     steady_since_ = counter;
   }
@@ -52,7 +48,11 @@ SourceMonitor::Finding SourceMonitor::check_exchange(const Exchange& exchange,
   }
   if (stored) {
     // The lie may be the older exchange, so the mark expires together with that exchange.
-    set_mark((measured.high < stored->low ? earlier.low : earlier.high).expiry);
+    const CounterTime expiry = (measured.high < stored->low ? earlier.low : earlier.high).expiry;
+    mark_expiry_ = std::max(mark_expiry_, expiry);
+    if (!shifts_.has_margin(counter)) {
+      unexplained_mark_expiry_ = std::max(unexplained_mark_expiry_, expiry);
+    }
   }
   shifts_.handle_reset();
   steady_since_ = counter;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "estimator/bound/causal_bound.h"
 #include "estimator/bound/shift_tracker.h"
 
 namespace curlew {
@@ -29,31 +30,42 @@ class SourceMonitor {
         mark_expiry_(saved.mark_expiry),
         poll_interval_(std::max(saved.poll_interval, kMinPollInterval)) {}
 
-  [[nodiscard]] SavedSource save_source(CounterTime counter) const {
-    return {mark_expiry_, shifts_.save_shifts(counter), poll_interval_};
+  /// Call after a restart at `now`, from a state that was saved at `saved_counter`.
+  void expect_reply(CounterTime saved_counter, CounterTime now) {
+    if (saved_counter - shifts_.get_counter() <= kFreshPollCount * poll_interval_) {
+      reply_deadline_ = now + kFreshPollCount * poll_interval_;
+    }
+  }
+
+  /// Returns the counter value until which the server counts as replying, also across a restart.
+  [[nodiscard]] CounterTime get_reply_deadline() const {
+    return std::max(reply_deadline_, get_fresh_until());
+  }
+
+  /// Returns the state at the counter value of `integrator`.
+  [[nodiscard]] SavedSource save_source(const DriftIntegrator& integrator) const {
+    return {mark_expiry_, shifts_.save_shifts(integrator), poll_interval_};
   }
 
   /// `bound` does not have `exchange` yet, and its integrator gave `increments` and `limits`. A
   /// contradiction marks the server.
   [[nodiscard]] Finding check_exchange(const Exchange& exchange,
                                        const ExchangeIncrements& increments,
-                                       const SourceLimits& limits, const CausalBound& bound);
-
-  /// Call when the server's last exchanges have turned out to be false.
-  void forget_last_exchanges() { shifts_.discard_limits(); }
+                                       const SourceLimits& limits, const CausalBound& bound,
+                                       const ExclusionTest& is_excluded);
 
   [[nodiscard]] const ShiftTracker& get_shifts() const { return shifts_; }
 
   /// Whether two exchanges of the kLiarWindow before `counter` contradict each other.
   [[nodiscard]] bool is_marked(CounterTime counter) const { return counter < mark_expiry_; }
 
-  /// Whether it is marked, other than by a lie that the vote excluded and that has ended.
+  /// Whether it is marked, and had no margin for that contradiction.
   [[nodiscard]] bool has_unexplained_mark(CounterTime counter) const {
-    return is_marked(counter) && !is_mark_explained_;
+    return counter < unexplained_mark_expiry_;
   }
 
-  /// Call when a server that the bound excluded agrees with it again. A new mark undoes this.
-  void explain_mark() { is_mark_explained_ = true; }
+  /// Call when the vote has dropped all limits. The margin stays.
+  void clear_marks() { mark_expiry_ = unexplained_mark_expiry_ = recent_shift_expiry_ = {}; }
 
   /// Whether the server has shifted within kRecentShiftAge, and since clear_recent_shift().
   [[nodiscard]] bool has_recent_shift(CounterTime counter) const {
@@ -79,14 +91,14 @@ class SourceMonitor {
   static constexpr Duration kRecentShiftAge = std::chrono::seconds{30};
 
   void update_poll_interval(const Exchange& exchange);
-  void set_mark(CounterTime expiry);
 
   ShiftTracker shifts_;
   CounterTime mark_expiry_;
-  bool is_mark_explained_ = false;
+  CounterTime unexplained_mark_expiry_;
   CounterTime recent_shift_expiry_;
   CounterTime steady_since_;
   CounterTime last_counter_;
+  CounterTime reply_deadline_;
   Duration poll_interval_ = kMinPollInterval;
 };
 
