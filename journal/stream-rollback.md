@@ -48,10 +48,20 @@ honest host. These failed, and each has a regression test.
 The runs alone would not do for an older listing, because a publisher that is restored with its memory can continue its run. Several independent caches for one
 source can still look like a host that advances.
 
+## A rollback that no merger observed
+
+If no merger read the host between the snapshot and the rollback, every byte that exists afterwards is the same as after a power loss in a partition. Release 0.6.0 took the lost time as idle.
+A gap for every reboot would stop the readers of 4,000 hosts every 11 minutes. So the downtime now has an *unproved* gap only if a boot left a writer unclosed over a second past the last
+watermark that any merger had observed. `observations` has that watermark for each boot. A peer's observation ends the gap, and so does `--accept-reboots-before`, for all hosts and mergers at once.
+
+The first attempt counted every listing of the old boot. `test_stream_reboot.py` then found no gap: until the publisher starts, the host serves the snapshot's listing, which has exactly that writer's watermark.
+A watermark now counts only if it has advanced with the merger's monotonic clock since the previous one. The system clock would have made a wrong clock hide a rollback.
+
+A listing whose runs do not reach back to any observation now fails, and the index has 256 runs instead of 32. The index is not rejected for good, because the observation may be a dead peer's, and a live one may have followed the host.
+
+**Cost.** A power loss while the host is cut off, or while all mergers are down, has a gap until the operator accepts it. So has a past one, for a new stream with `--from`.
+
 ## What remains
 
-If no merger read the host between the snapshot and the rollback, every byte that exists afterwards is the same as after a power loss. No design can tell
-the two apart, short of the gap for every reboot. The manual therefore still asks for `curlew-index` to be deleted after a rollback.
-
-A listing names only 32 runs. If more begin between the rollback and the next contact, the observed run cannot be compared. The listing is then accepted,
-because an honest host in a crash loop looks the same. `SnapshotTest` asserts both limits.
+- An unobserved rollback to a snapshot without an open writer gives the bytes of a host that was idle and then shut down. One that restores the memory too gives those of a paused host. The manual therefore still asks for `curlew-index` to be deleted after a rollback.
+- Two caches that serve the listings 10 and 11 after a merger has read 20 give the inputs of a host that was restored with its memory at 10. Accepting the index once it passes 20 would accept that host too, so it stays rejected, and the manual forbids caches.

@@ -1,0 +1,7 @@
+# A rollback that no merger observed looks like idle time (fixed for a reboot with an open writer)
+
+- **Found by** the project's own tests of 0.6.0, which asserted it as a limit, and repeated by a model tester.
+- **Shows as** complete slices without the lost events, also when the publisher restarts over 32 times before a merger reads it.
+- **Cause.** A listing was accepted unless it contradicted an observation.
+- **Fix.** It must prove its descent, and an unobserved reboot has a gap: [stream-rollback](stream-rollback.md#a-rollback-that-no-merger-observed).
+- **Test.** `test_stream_reboot.py`, `UnobservedRebootTest` and `MergerThatMissesAllListedRunsRefusesTheSource`.

@@ -1,0 +1,41 @@
+# One table of lifetimes
+
+**Problem.** A merger of 0.6.0 knew only its own sources file and those of its peers. It forgot a removed or replaced host, so slices became complete without its
+events. An outdated list, or a wrong `from`, left gaps that nothing ended.
+
+**Invariant.** All mergers converge on one table, which never drops a name. Only a line that has changed since a merger's last start edits it. `peer_sources`,
+`list_differing_sources` and `settle_unexpected_sources` are gone.
+
+| Decision | Reason |
+| --- | --- |
+| A manifest gets a new edit number only if the source's role changes | Otherwise each `to=` would rewrite every stored manifest: 1.2 million for a week. |
+| A correction of `from` keeps the time since the source first contributed | `b`, then `b from=T`, is either a correction or a replacement without the `to=` step. The evidence of an earlier host decides. |
+| A slice after `to` still lists a reachable host, and expects it if it has events there | Making the lifetime open-ended after one such event would stop all readers when that host is switched off. Extending it to the latest event would give the time before a replacement's index a gap. The table keeps the slices with such events, so a recomputation expects them too. |
+| A slice within 1 ms of a lifetime waits for the host, but gets no gap from it | It has none of the host's events, and needs only their intervals. |
+| An empty disk waits for a confirmed peer, or for an answer of *all* peers | With one answer, two empty disks would confirm each other. A location without a status has answered, so a new stream needs no second running merger. |
+| A new stream starts at the first slice without a gap, up to 3 s later | A fixed delay would drop the first events of hosts whose index is old. |
+
+## What the model found
+
+`MembershipWorld` adds, loses, removes and replaces hosts, with lists that reach each merger at its own pace, and with old and empty disks.
+
+| Seed | Fault | Fix |
+| --- | --- | --- |
+| 27 | A tie united a wrong `from` with its correction, and the correction then looked applied | A line is a no-op only if the last lifetime is its result. |
+| 2144 | An outdated edit overrode a `to`, and its merger lost its disk. The live host's line was then not accepted. | A line with the same `from` is the same host. |
+| 5547 | A `to` that a merger had only at its first start made no edit, so the replacement looked like a correction, and a slice was complete without the lost host | The previous line's `to` is applied first. |
+
+With the old logic put back one rule at a time, the model fails within 13 seeds for each of these: a removed name is forgotten, a name has one lifetime, an empty disk does not
+wait, `to` is trusted, and a gap is final.
+
+## Cost
+
+With an empty disk and no answering peer, past slices wait. The slice after a lost host's `to` waits with the others if `to` is within 1 ms of its start.
+A new stream's start takes up to 1 s longer while a source has no listing. [The lattice](stream-lattice.md#cost) has the CPU time.
+
+## Not closed
+
+- A merger with an old disk that goes from `b` straight to `b from=T` in a partition expects the old host until T. That time then has a gap, although it had no events.
+- If it has no evidence of the old host either, its inputs are those of a corrected `from`. Its slices lack the host until it reaches a peer.
+- An outdated edit can win if every merger that saw the later line has lost its disk. The log names the source, and the operator repeats the change.
+- A single merger that loses `settings` has no other record of its removed hosts. Its stored slices keep them.
