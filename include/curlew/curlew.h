@@ -149,8 +149,8 @@ CURLEW_EXPORT int curlew_create_stamp_file(const char* path, curlew_stamp_file**
  * first of its clock. A NULL or zeroed `stamp` records it as unsynchronized, with the estimate for
  * the time of this call from the clock that the thread read last. Fails with EINVAL if the time is
  * outside the interval, or over 4 s from one of its ends. With `refuses_when_full`, fails with
- * ENOBUFS if the buffer is full: unless the next call repeats the event, the file counts it as
- * refused.
+ * ENOBUFS if the buffer is full: the file counts the event as refused, unless the next call repeats
+ * its identifier and its stamp or captured counter.
  *
  * The merge treats files of one daemon as certainly ordered only if each `stamp` was the result of
  * the calling thread's latest curlew_now() or curlew_read(). */

@@ -12,6 +12,7 @@
 #include "merger/slice_store.h"
 #include "merger/stream_follower.h"
 #include "platform/posix_file_system.h"
+#include "stamp_source/counter_placement.h"
 #include "stamp_source/index_codec.h"
 #include "stamp_source/source_set.h"
 #include "stamp_source/stamp_directory.h"
@@ -33,69 +34,91 @@ struct FileExtent {
   }
 };
 
-/// An error says why the file cannot be deleted.
-Result<FileExtent> measure_file(LocalStampFile& file, stamp_format::ReferencePoint boot_reference) {
-  if (file.is_writer_alive()) {
-    return make_failure("its writer has it open");
+/// Fails unless the stream can have every event that the file's writer confirmed.
+Result<> check_condition(const stamp_format::FileEvidence& evidence, std::uint64_t valid_size) {
+  using enum stamp_format::FileCondition;
+  switch (classify_file(evidence, valid_size)) {
+    case kLacksConfirmedBytes:
+      return make_failure("it is damaged or truncated at offset {}", valid_size);
+    case kWriterFailed:
+      return make_failure("its writer has failed");
+    case kHasRefusedEvents:
+      return make_failure("its writer has refused events");
+    case kWhole:
+    case kUnfinished:
+      break;
   }
-  CURLEW_ASSIGN_OR_RETURN(const std::uint64_t size, file.read_size());
-  SliceInput input{.path = file.get_file().name, .header = file.get_file().header};
-  std::uint64_t offset = sizeof(stamp_format::FileHeader);
-  std::int64_t min_time_ns = kStreamLimit;
-  while (offset < size) {
-    CURLEW_ASSIGN_OR_RETURN(const auto block, file.find_next_block(offset, size));
-    if (block ? block->offset != offset : size - offset >= sizeof(stamp_format::BlockHeader)) {
-      return make_failure("it is damaged at offset {}", offset);
-    }
-    if (!block || block->get_end_offset() > size) {
-      break;  // The writer was killed within this block.
-    }
-    input.last_header = block->header;
-    min_time_ns = std::min(min_time_ns, block->header.min_time_ns);
-    offset = block->get_end_offset();
+  return {};
+}
+
+/// Adds the times at which the publisher has placed the counter events in `input.ranges`.
+Result<> add_counter_events(const StampDirectory& directory, LocalStampFile& file, SliceInput input,
+                            FileExtent& extent) {
+  CURLEW_ASSIGN_OR_RETURN(const auto placement,
+                          load_placement(directory.get_path(), input.header.writer_id));
+  if (!placement.has_value()) {
+    return make_failure("curlewctl publish has not placed its events without an estimate");
   }
-  const stamp_format::BlockHeader& last = input.last_header;
-  const auto margin_ns = static_cast<std::int64_t>(get_slice_margin_ns(last.totals));
-  FileExtent extent{.size = size, .event_count = last.totals.event_count};
-  for (const std::int64_t time_ns : {min_time_ns, last.totals.max_time_ns}) {
-    if (last.totals.event_count > last.totals.counter_event_count) {
-      extent.add_time(time_ns, margin_ns);
-    }
-  }
-  if (last.totals.counter_event_count != 0) {
-    input.ranges = {{sizeof(stamp_format::FileHeader), offset}};
-    input.reference = last.reference.has_value() ? last.reference : boot_reference;
-    input.read_range = [&file](std::uint64_t begin, std::span<std::byte> target) -> Result<> {
-      CURLEW_ASSIGN_OR_RETURN(const auto bytes, file.read_bytes(begin, target.size()));
-      std::ranges::copy(bytes, target.begin());
-      return {};
-    };
-    CURLEW_ASSIGN_OR_RETURN(const auto range, measure_counter_events(input));
-    if (!range || !input.reference.has_value()) {
-      return make_failure("it has events without any estimate");
-    }
+  input.reference = placement.reference;
+  input.initial_time_ns = placement.initial_time_ns;
+  input.read_range = [&file](std::uint64_t begin, std::span<std::byte> target) -> Result<> {
+    CURLEW_ASSIGN_OR_RETURN(const auto bytes, file.read_bytes(begin, target.size()));
+    std::ranges::copy(bytes, target.begin());
+    return {};
+  };
+  CURLEW_ASSIGN_OR_RETURN(const auto range, measure_counter_events(input));
+  if (range) {
+    const auto margin_ns = static_cast<std::int64_t>(get_slice_margin_ns(input.last_header.totals));
     extent.add_time(range->first_ns, margin_ns);
     extent.add_time(range->last_ns, margin_ns);
   }
-  return extent;
+  return {};
 }
 
-/// Returns the earliest estimate among the files of the same boot.
-stamp_format::ReferencePoint find_boot_reference(const StampDirectory& directory,
-                                                 const stamp_format::FileHeader& header) {
-  stamp_format::ReferencePoint first;
-  for (const auto& [id, listed] : directory.get_files()) {
-    auto file = LocalStampFile::open(directory.get_path(), listed);
-    if (listed.header.boot_id != header.boot_id || !file || !*file) {
-      continue;
-    }
-    if (const auto block = (*file)->find_last_block(0, (*file)->read_size().value_or(0));
-        block && *block && (*block)->header.reference.has_value() &&
-        (!first.has_value() || (*block)->header.reference.counter_ns < first.counter_ns)) {
-      first = (*block)->header.reference;
-    }
+/// An error says why the file cannot be deleted.
+Result<FileExtent> measure_file(const StampDirectory& directory, LocalStampFile& file) {
+  if (file.is_writer_alive()) {
+    return make_failure("its writer has it open");
   }
-  return first;
+  FileExtent extent;
+  CURLEW_ASSIGN_OR_RETURN(extent.size, file.read_size());
+  CURLEW_ASSIGN_OR_RETURN(const auto evidence, directory.read_evidence(file, read_boot_key()));
+  SliceInput input{.path = file.get_file().name, .header = file.get_file().header};
+  std::uint64_t valid_size = sizeof(stamp_format::FileHeader);
+  std::int64_t min_time_ns = kStreamLimit;
+  for (std::uint64_t offset = valid_size; offset < extent.size;) {
+    CURLEW_ASSIGN_OR_RETURN(const auto block, file.find_next_block(offset, extent.size));
+    if (!block || block->get_end_offset() > extent.size) {
+      break;
+    }
+    offset = block->get_end_offset();
+    // A power loss leaves any part of the unconfirmed bytes. The mergers check the other payloads.
+    if (block->offset >= evidence.get_confirmed_size()) {
+      CURLEW_ASSIGN_OR_RETURN(const auto valid, file.read_block(block->offset));
+      if (!valid) {
+        continue;
+      }
+    }
+    valid_size = block->offset == valid_size ? offset : valid_size;
+    if (input.ranges.empty() || input.ranges.back().end_offset != block->offset) {
+      input.ranges.push_back({block->offset, offset});
+    }
+    input.ranges.back().end_offset = offset;
+    input.last_header = block->header;
+    extent.event_count += block->header.event_count;
+    min_time_ns = std::min(min_time_ns, block->header.min_time_ns);
+  }
+  CURLEW_RETURN_IF_ERROR(check_condition(evidence, valid_size));
+  const stamp_format::FileTotals& totals = input.last_header.totals;
+  if (totals.event_count > totals.counter_event_count) {
+    const auto margin_ns = static_cast<std::int64_t>(get_slice_margin_ns(totals));
+    extent.add_time(min_time_ns, margin_ns);
+    extent.add_time(totals.max_time_ns, margin_ns);
+  }
+  if (totals.counter_event_count != 0) {
+    CURLEW_RETURN_IF_ERROR(add_counter_events(directory, file, input, extent));
+  }
+  return extent;
 }
 
 /// The host's index, as the publisher has saved it.
@@ -290,19 +313,14 @@ Result<std::vector<FileVerdict>> check_merged_files(const MergedFileOptions& opt
   CURLEW_RETURN_IF_ERROR(check_distinct_mergers(mergers.get_statuses(start.grid)));
   CURLEW_ASSIGN_OR_RETURN(LocalIndex local_index, LocalIndex::open_index(directory));
   CopyCheck copy_check(options, mergers, start, local_index);
-  std::map<std::array<std::uint8_t, 16>, stamp_format::ReferencePoint> boot_references;
   const auto check_file = [&](ExaminedFile& examined, bool& has_failure) -> Result<> {
     const ListedFile& listed = examined.file;
-    const auto [reference, is_new] = boot_references.try_emplace(listed.header.boot_id);
-    if (is_new) {
-      reference->second = find_boot_reference(files, listed.header);
-    }
     CURLEW_ASSIGN_OR_RETURN(auto file, LocalStampFile::open(directory, listed));
     if (!file) {
       return make_failure("it was moved during the check");
     }
     examined.file = file->get_file();  // The writer may have finished it since the scan.
-    CURLEW_ASSIGN_OR_RETURN(const FileExtent extent, measure_file(*file, reference->second));
+    CURLEW_ASSIGN_OR_RETURN(const FileExtent extent, measure_file(files, *file));
     examined.size = extent.size;
     if (!local_index.has_left_file(listed.get_id())) {
       return make_failure("curlewctl publish has not indexed it to its end");

@@ -14,6 +14,7 @@ namespace {
 
 constexpr const char* kCheckpointName = "checkpoint";
 constexpr const char* kNextListingName = "listing.next";
+constexpr StreamInterval kAllTimes{stamp_format::kNoTimeNs, INT64_MAX};
 
 struct IndexFileTimes {
   timespec modification_time;
@@ -83,24 +84,50 @@ Result<std::optional<StampIndex>> IndexStore::load_listing() {
   return is_next_newer ? std::move(next) : std::move(listing);
 }
 
-bool IndexStore::is_listing_copied() const {
-  return std::ranges::any_of(std::array{kListingName, kNextListingName}, [this](const char* name) {
-    const std::optional<IndexFileTimes> times = read_file_times(directory_ / name);
-    return times && (times->modification_time.tv_sec != times->expected_modification_time.tv_sec ||
-                     times->modification_time.tv_nsec != times->expected_modification_time.tv_nsec);
-  });
+bool IndexStore::is_copy(const std::string& name) const {
+  const std::optional<IndexFileTimes> times = read_file_times(directory_ / name);
+  return times && (times->modification_time.tv_sec != times->expected_modification_time.tv_sec ||
+                   times->modification_time.tv_nsec != times->expected_modification_time.tv_nsec);
 }
 
-Result<> IndexStore::replace_file(const std::string& name, ByteView contents) {
-  const std::string temporary_name = "temporary";
-  CURLEW_RETURN_IF_ERROR(files_->write_file(temporary_name, contents));
-  const std::filesystem::path path = directory_ / temporary_name;
-  if (const auto times = name == kNextListingName ? read_file_times(path) : std::nullopt) {
+bool IndexStore::is_listing_copied() const {
+  return is_copy(kListingName) || is_copy(kNextListingName);
+}
+
+Result<> IndexStore::mark_original(const std::string& name) const {
+  const std::filesystem::path path = directory_ / name;
+  if (const std::optional<IndexFileTimes> times = read_file_times(path)) {
     const std::array new_times{timespec{0, UTIME_OMIT}, times->expected_modification_time};
     if (::utimensat(AT_FDCWD, path.c_str(), new_times.data(), 0) != 0) {
       return make_errno_failure("{}: cannot set the modification time", path.string());
     }
   }
+  return {};
+}
+
+Result<> IndexStore::mark_original_pages(const StampIndex& listing) const {
+  for (const std::int64_t number : listing.find_pages(kAllTimes, SIZE_MAX)) {
+    CURLEW_RETURN_IF_ERROR(mark_original(format_page_name(number)));
+  }
+  if (::syncfs(lock_.get()) != 0) {
+    return make_errno_failure("{}: cannot sync the file system", directory_.string());
+  }
+  return {};
+}
+
+bool IndexStore::has_copied_page(const StampIndex& listing, std::size_t max_count) {
+  const std::vector<std::int64_t> numbers =
+      listing.find_pages({next_checked_time_ns_, kAllTimes.end_ns}, max_count);
+  next_checked_time_ns_ =
+      numbers.size() < max_count ? kAllTimes.begin_ns : get_page_interval(numbers.back()).end_ns;
+  return std::ranges::any_of(
+      numbers, [this](std::int64_t number) { return is_copy(format_page_name(number)); });
+}
+
+Result<> IndexStore::replace_file(const std::string& name, ByteView contents) {
+  const std::string temporary_name = "temporary";
+  CURLEW_RETURN_IF_ERROR(files_->write_file(temporary_name, contents));
+  CURLEW_RETURN_IF_ERROR(mark_original(temporary_name));
   CURLEW_RETURN_IF_ERROR(files_->sync_file(temporary_name));
   CURLEW_RETURN_IF_ERROR(files_->rename_file(temporary_name, name));
   return files_->sync_directory();

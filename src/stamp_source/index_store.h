@@ -20,9 +20,14 @@ class IndexStore {
   /// Returns the newest listing that may have been visible. A power loss can undo its last rename.
   [[nodiscard]] Result<std::optional<StampIndex>> load_listing();
 
-  /// Returns whether the listing is not the file that save_listing() wrote, but a copy of one. It
-  /// cannot tell on a file system without birth times.
+  /// Returns whether the listing or page `name` is not the file that this class wrote, but a copy
+  /// of one. It cannot tell on a file system without birth times.
+  [[nodiscard]] bool is_copy(const std::string& name) const;
   [[nodiscard]] bool is_listing_copied() const;
+  /// Examines `max_count` pages, and the next call the following ones.
+  [[nodiscard]] bool has_copied_page(const StampIndex& listing, std::size_t max_count);
+  /// Declares durably that the pages are no copies. Release 0.6.0 marked only the listing.
+  [[nodiscard]] Result<> mark_original_pages(const StampIndex& listing) const;
 
   /// The listing is durable, under another name, before it is visible.
   [[nodiscard]] Result<> save_listing(const StampIndex& listing);
@@ -41,11 +46,13 @@ class IndexStore {
 
   template <typename Value>
   Result<std::optional<Value>> load_file(const std::string& name, const auto& decode);
+  [[nodiscard]] Result<> mark_original(const std::string& name) const;
   Result<> replace_file(const std::string& name, ByteView contents);
 
   std::filesystem::path directory_;
   std::unique_ptr<PosixFileSystem> files_;
   FileDescriptor lock_;
+  std::int64_t next_checked_time_ns_ = stamp_format::kNoTimeNs;
 };
 
 }  // namespace curlew

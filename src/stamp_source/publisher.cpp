@@ -25,6 +25,10 @@ constexpr std::int64_t kMaxRunPauseNs = 5'000'000'000;
 /// In updates.
 constexpr std::uint64_t kCheckpointInterval = 100;
 constexpr std::uint64_t kPruningInterval = 10;
+/// In each update. The pages of a day take 4.5 s.
+constexpr std::size_t kCheckedPageCount = 32;
+constexpr const char* kCopyWarning =
+    "the index is a copy, as from a backup, and may be out of date, so a new one starts";
 
 class DirectoryPublisher final : public StampPublisher {
  public:
@@ -34,9 +38,11 @@ class DirectoryPublisher final : public StampPublisher {
   Result<> load_state(const PublisherOptions& options) {
     CURLEW_ASSIGN_OR_RETURN(std::optional<StampIndex> listing, store_.load_listing());
     CURLEW_ASSIGN_OR_RETURN(const auto checkpoint, store_.load_checkpoint());
-    if (listing && store_.is_listing_copied()) {
-      start_warnings_.emplace_back(
-          "the index is a copy, as from a backup, and may be out of date, so a new one starts");
+    if (listing && listing->boots.empty() && !store_.is_listing_copied()) {
+      CURLEW_RETURN_IF_ERROR(store_.mark_original_pages(*listing));
+    }
+    if (listing && (store_.is_listing_copied() || store_.has_copied_page(*listing, SIZE_MAX))) {
+      start_warnings_.emplace_back(kCopyWarning);
       listing.reset();
     }
     watermark_delay_ns_ = options.watermark_delay_ns;
@@ -46,9 +52,7 @@ class DirectoryPublisher final : public StampPublisher {
       // Its sync may have failed, and a second one would not write it again.
       CURLEW_RETURN_IF_ERROR(store_.save_listing(index_));
     } else {
-      std::random_device device;
-      index_.version.index_id = std::uniform_int_distribution<std::uint64_t>(1)(device);
-      index_.add_gap({stamp_format::kNoTimeNs, options.start_ns});
+      begin_index(options.start_ns);
     }
     // Release 0.6.0 kept the placements only here.
     for (const auto& [writer_id, position] : checkpoint.value_or(IndexCheckpoint{}).writers) {
@@ -84,6 +88,12 @@ class DirectoryPublisher final : public StampPublisher {
       update.max_watermark_ns =
           add_time_offset(host_watermark_ns, watermark_delay_ns_ + kMaxWatermarkLeadNs);
       retract_future_watermark(update);
+    }
+    if (has_copied_file()) {
+      update.warnings.emplace_back(kCopyWarning);
+      update.late_intervals.clear();
+      begin_index(update.present_ns);
+      store_.remove_other_pages(index_);
     }
     index_.add_boot(boot_key_, host_watermark_ns);
     update_run(host_watermark_ns);
@@ -121,6 +131,32 @@ class DirectoryPublisher final : public StampPublisher {
   }
 
  private:
+  void begin_index(std::int64_t start_ns) {
+    std::random_device device;
+    index_ = published_ = {};
+    index_.version.index_id = std::uniform_int_distribution<std::uint64_t>(1)(device);
+    index_.add_gap({stamp_format::kNoTimeNs, start_ns});
+    followers_.clear();
+    repair_ = {};
+    is_reindexing_ = true;
+    new_writer_watermark_ns_ = stamp_format::kNoTimeNs;
+    update_count_ = 0;
+  }
+
+  /// A backup may be restored while the publisher runs. An old page lacks entries without a gap. An
+  /// old listing is only replaced, but one of another index makes the mergers reject this one.
+  bool has_copied_file() {
+    if (published_.sequence_number == 0) {
+      return false;
+    }
+    if (store_.is_copy(kListingName)) {
+      const auto listing = store_.load_index(kListingName).value_or(std::nullopt);
+      has_loaded_copy_ |= listing && listing->version.index_id != index_.version.index_id;
+    }
+    return std::exchange(has_loaded_copy_, false) ||
+           store_.has_copied_page(index_, kCheckedPageCount);
+  }
+
   /// A finer watermark would only cause more writes.
   static std::int64_t round_watermark(std::int64_t watermark_ns) {
     const std::int64_t cell_number = get_cell_number(watermark_ns);
@@ -270,6 +306,16 @@ class DirectoryPublisher final : public StampPublisher {
                : std::nullopt;
   }
 
+  /// Returns std::nullopt if the page is missing, damaged or a copy.
+  Result<std::optional<StampIndex>> load_page(const std::string& name) {
+    CURLEW_ASSIGN_OR_RETURN(auto page, store_.load_index(name));
+    if (page && (store_.is_copy(name) || page->version.index_id != index_.version.index_id)) {
+      has_loaded_copy_ = true;
+      page.reset();
+    }
+    return page;
+  }
+
   /// Only published entries move, so a page never has more than the latest listing and its pages.
   Result<> move_entries_to_pages(IndexUpdate& update) {
     const std::optional<std::int64_t> first_listed_cell = choose_first_listed_cell();
@@ -293,7 +339,7 @@ class DirectoryPublisher final : public StampPublisher {
       const std::string name = format_page_name(page_number);
       std::optional<StampIndex> page = StampIndex{.version = {index_.version.index_id}};
       if (index_.has_page(page_number)) {
-        CURLEW_ASSIGN_OR_RETURN(page, store_.load_index(name));
+        CURLEW_ASSIGN_OR_RETURN(page, load_page(name));
       }
       if (!page) {
         // The gap must be published before a page that lacks the entries.
@@ -311,10 +357,6 @@ class DirectoryPublisher final : public StampPublisher {
     return {};
   }
 
-  static StreamInterval get_page_interval(std::int64_t page_number) {
-    return get_cell_interval(page_number * kPageCellCount, (page_number + 1) * kPageCellCount - 1);
-  }
-
   /// Examines one page after another. Updates its files' names, or replaces an old one whose files
   /// are all gone by a gap, and returns its number.
   Result<std::optional<std::int64_t>> examine_next_page(IndexUpdate& update) {
@@ -330,7 +372,7 @@ class DirectoryPublisher final : public StampPublisher {
       return std::nullopt;
     }
     const std::string name = format_page_name(numbers[0]);
-    CURLEW_ASSIGN_OR_RETURN(auto page, store_.load_index(name));
+    CURLEW_ASSIGN_OR_RETURN(auto page, load_page(name));
     if (page && update_file_names(update, *page)) {
       CURLEW_RETURN_IF_ERROR(store_.save_index(name, *page));
     }
@@ -391,6 +433,7 @@ class DirectoryPublisher final : public StampPublisher {
   std::map<std::uint64_t, WriterFollower> followers_;
   LossRepair repair_;
   std::vector<std::string> start_warnings_;
+  bool has_loaded_copy_ = false;
   bool is_reindexing_ = false;  ///< The writers' positions are lost, and no scan has followed.
   std::uint64_t boot_key_ = 0;
   std::int64_t watermark_delay_ns_ = 0;

@@ -51,6 +51,10 @@ StreamInterval get_cell_interval(std::int64_t first_cell, std::int64_t last_cell
           saturate_time((__int128_t{last_cell} + 1) * kIndexIntervalNs)};
 }
 
+StreamInterval get_page_interval(std::int64_t page_number) {
+  return get_cell_interval(page_number * kPageCellCount, (page_number + 1) * kPageCellCount - 1);
+}
+
 std::int64_t add_time_offset(std::int64_t time_ns, std::int64_t duration_ns) {
   return saturate_time(__int128_t{time_ns} + duration_ns);
 }

@@ -31,6 +31,7 @@ inline constexpr std::size_t kMaxBootCount = 32;
 [[nodiscard]] std::int64_t get_cell_number(std::int64_t time_ns);
 [[nodiscard]] std::int64_t get_page_number(std::int64_t cell_number);
 [[nodiscard]] StreamInterval get_cell_interval(std::int64_t first_cell, std::int64_t last_cell);
+[[nodiscard]] StreamInterval get_page_interval(std::int64_t page_number);
 
 /// Saturates. `duration_ns` may be negative.
 [[nodiscard]] std::int64_t add_time_offset(std::int64_t time_ns, std::int64_t duration_ns);

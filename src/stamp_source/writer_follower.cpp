@@ -111,11 +111,9 @@ Result<bool> WriterFollower::index_file(IndexUpdate& update, bool is_growing) {
       return false;
     }
   }
-  const Result<bool> is_at_end =
+  Result<bool> is_at_end =
       indexer_->index_blocks(update, position_, is_final ? size : last->header.synced_size, size);
-  for (FoundLoss& found : indexer_->take_losses()) {
-    update.add_loss(std::move(found));
-  }
+  add_found_losses(update);
   if (is_at_end != true) {
     return is_at_end;
   }
@@ -173,22 +171,11 @@ Result<WriterFollower::Step> WriterFollower::follow_unlocked_file(
   if (needs_more_evidence(update) || (is_growing && !evidence.record)) {
     return Step::kWait;
   }
-  std::uint64_t next_index = position_.file_index + 1;
-  if (indexer_ && position_.state != State::kAwaitingNextFile) {
-    CURLEW_RETURN_IF_ERROR(indexer_->check_file_end(update, position_));
-    for (FoundLoss& found : indexer_->take_losses()) {
-      update.add_loss(std::move(found));
-    }
-  } else if (position_.state != State::kAwaitingNextFile &&
-             (!registration.has_records() ||
-              position_.file_index < registration.get_record_count())) {
+  if (position_.state != State::kAwaitingNextFile) {
     if (--update.remaining_entry_count < 0) {
       return Step::kWait;
     }
-    CURLEW_RETURN_IF_ERROR(record_missing_file(update, evidence, is_growing));
-    if (!evidence.record && skips_to_next_file(update)) {
-      next_index = find_next_file(update)->header.file_index;
-    }
+    CURLEW_RETURN_IF_ERROR(find_remaining_loss(update, registration, evidence, is_growing));
   }
   if (recorded_kind != BlockKind::kOrdinary) {
     position_.state =
@@ -200,11 +187,34 @@ Result<WriterFollower::Step> WriterFollower::follow_unlocked_file(
   // Without records, a last block of kind 1 requires another file.
   if (has_later_file ||
       (position_.state == State::kAwaitingNextFile && !registration.has_records())) {
-    begin_file(next_index);
+    const bool skips_files = !indexer_ && !evidence.record &&
+                             position_.state != State::kAwaitingNextFile &&
+                             skips_to_next_file(update);
+    begin_file(skips_files ? find_next_file(update)->header.file_index : position_.file_index + 1);
     return Step::kContinue;
   }
   record_death(update, evidence);
   return Step::kEnd;
+}
+
+Result<> WriterFollower::find_remaining_loss(IndexUpdate& update,
+                                             const RegistrationReader& registration,
+                                             const FileEvidence& evidence, bool is_growing) {
+  if (indexer_) {
+    CURLEW_RETURN_IF_ERROR(indexer_->check_file_end(update, position_));
+    add_found_losses(update);
+    return {};
+  }
+  if (registration.has_records() && position_.file_index >= registration.get_record_count()) {
+    return {};
+  }
+  return record_missing_file(update, evidence, is_growing);
+}
+
+void WriterFollower::add_found_losses(IndexUpdate& update) {
+  for (FoundLoss& found : indexer_->take_losses()) {
+    update.add_loss(std::move(found));
+  }
 }
 
 bool WriterFollower::needs_more_evidence(const IndexUpdate& update) const {

@@ -39,6 +39,10 @@ class WriterFollower {
   Result<Step> follow_unlocked_file(IndexUpdate& update, const RegistrationReader& registration);
   /// Returns whether the absence of a file, or of its lock, proves nothing yet.
   [[nodiscard]] bool needs_more_evidence(const IndexUpdate& update) const;
+  /// Lists the confirmed events that should follow the position in its file.
+  Result<> find_remaining_loss(IndexUpdate& update, const RegistrationReader& registration,
+                               const stamp_format::FileEvidence& evidence, bool is_growing);
+  void add_found_losses(IndexUpdate& update);
   /// With `is_growing`, the position follows the record.
   Result<> record_missing_file(IndexUpdate& update, const stamp_format::FileEvidence& evidence,
                                bool is_growing);

@@ -31,6 +31,8 @@ class ClockFollower {
   /// passed by then.
   void update_sample();
 
+  [[nodiscard]] bool has_page() const { return has_page_; }
+
   /// Returns the recorded time of the sample.
   [[nodiscard]] RecordedTime evaluate_sample() {
     return has_page_ ? evaluate_counter(line_.sample.counter.latest) : RecordedTime{};

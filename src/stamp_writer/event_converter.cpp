@@ -2,6 +2,8 @@
 
 #include <optional>
 
+#include "client/time_namespace.h"
+
 namespace curlew {
 
 using stamp_format::EventKind;
@@ -23,6 +25,7 @@ stamp_format::ReferencePoint EventConverter::get_refined_reference() const {
 void EventConverter::sample_clock(ClockFollower* clock) {
   sampled_clock_ = clock;
   clock->update_sample();
+  suspended_ns_ = read_suspended_ns();
   if (const auto reference = clock->find_reference()) {
     if (!first_reference_.has_value()) {
       first_reference_ = *reference;
@@ -30,7 +33,25 @@ void EventConverter::sample_clock(ClockFollower* clock) {
       first_reference_.rate_ppb = reference->rate_ppb;
     }
     latest_reference_ = *reference;
+    reference_suspended_ns_ = suspended_ns_;
+    interruption_raw_ns_.reset();
+  } else if (latest_reference_.has_value() && clock->has_page() && !interruption_raw_ns_) {
+    interruption_raw_ns_ = read_raw_clock_ns();
   }
+}
+
+std::int64_t EventConverter::extrapolate_time_ns(std::int64_t raw_ns) const {
+  const std::int64_t suspend_ns = suspended_ns_ - reference_suspended_ns_;
+  return latest_reference_.convert_counter(raw_ns + (suspend_ns >= kMinSuspendNs ? suspend_ns : 0));
+}
+
+bool EventConverter::awaits_estimate(ClockFollower* clock) {
+  constexpr std::int64_t kTimeoutNs = 5'000'000'000;
+  if (clock == nullptr) {
+    return false;
+  }
+  sample_clock(clock);
+  return interruption_raw_ns_ && read_raw_clock_ns() - *interruption_raw_ns_ < kTimeoutNs;
 }
 
 std::int64_t EventConverter::read_earliest_time_ns(ClockFollower* clock) {
@@ -41,7 +62,7 @@ std::int64_t EventConverter::read_earliest_time_ns(ClockFollower* clock) {
   if (const RecordedTime time = clock->evaluate_sample(); time.has_interval()) {
     return time.earliest_ns;
   }
-  return latest_reference_.has_value() ? latest_reference_.convert_counter(read_raw_clock_ns())
+  return latest_reference_.has_value() ? extrapolate_time_ns(read_raw_clock_ns())
                                        : stamp_format::kNoTimeNs;
 }
 
@@ -70,7 +91,7 @@ std::int64_t EventConverter::read_earliest_time_ns(ClockFollower* clock) {
     raw_ns = event.detail.clock->convert_to_raw_ns(event.value);
   }
   if (latest_reference_.has_value()) {
-    return make_event(latest_reference_.convert_counter(raw_ns), estimate_kind);
+    return make_event(extrapolate_time_ns(raw_ns), estimate_kind);
   }
   return make_event(raw_ns, is_append_time ? EventKind::kAppendCounter : EventKind::kCounter);
 }

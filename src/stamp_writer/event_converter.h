@@ -23,6 +23,10 @@ class EventConverter {
   /// Returns the earliest that the current time can be, or else the estimate, or else kNoTimeNs.
   [[nodiscard]] std::int64_t read_earliest_time_ns(ClockFollower* clock);
 
+  /// Returns whether `clock` has lost its estimate within the last seconds, as after a suspend or a
+  /// freeze. The next one dates the events since then better than the previous one.
+  [[nodiscard]] bool awaits_estimate(ClockFollower* clock);
+
   [[nodiscard]] const stamp_format::ReferencePoint& get_first_reference() const {
     return first_reference_;
   }
@@ -32,6 +36,8 @@ class EventConverter {
 
  private:
   void sample_clock(ClockFollower* clock);
+  /// Continues the latest estimate, also across a suspend. Requires that there is one.
+  [[nodiscard]] std::int64_t extrapolate_time_ns(std::int64_t raw_ns) const;
   /// Sets `clock_id` if the result is a monotonic read.
   stamp_format::RecordedEvent convert_counter(const BufferedEvent& event, std::uint32_t& clock_id);
 
@@ -40,6 +46,11 @@ class EventConverter {
   ClockFollower* sampled_clock_ = nullptr;  ///< Its sample follows the events of this block.
   stamp_format::ReferencePoint first_reference_;
   stamp_format::ReferencePoint latest_reference_;
+  // Results of read_suspended_ns(), at `latest_reference_` and at the last sample.
+  std::int64_t reference_suspended_ns_ = 0;
+  std::int64_t suspended_ns_ = 0;
+  /// The raw clock at the first sample of a page without an estimate since `latest_reference_`.
+  std::optional<std::int64_t> interruption_raw_ns_;
 };
 
 }  // namespace curlew

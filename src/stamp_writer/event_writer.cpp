@@ -58,7 +58,7 @@ EventWriter::EventWriter(const char* path, const curlew_stamp_file_options& opti
     };
   };
   conversion_thread_.start_thread("curlew-convert", kConversionInterval,
-                                  make_task([this] { convert_events(); }));
+                                  make_task([this] { convert_dated_events(); }));
   write_thread_.start_thread("curlew-write", kAgeCheckInterval, make_task([this] {
                                write_blocks();
                                files_->rotate_by_age();
@@ -180,6 +180,18 @@ void EventWriter::convert_events() {
   buffer_.prefault_chunks();
 }
 
+bool EventWriter::convert_dated_events() {
+  if (const std::uint64_t count = buffer_.get_pushed_count() - written_count_;
+      count != 0 && count < capacity_ / 2) {
+    const std::scoped_lock lock(conversion_mutex_);
+    if (converter_.awaits_estimate(default_clock_)) {
+      return false;
+    }
+  }
+  convert_events();
+  return true;
+}
+
 void EventWriter::queue_refusals() {
   const std::scoped_lock lock(conversion_mutex_);
   // In this order, the refusals follow all pushed events, or the exchange fails.
@@ -219,10 +231,10 @@ void EventWriter::record_progress() {
   files_->publish_finished_files();
   // Events that are appended after this reading are not expected to precede the watermark.
   const std::int64_t earliest_ns = read_earliest_time_ns();
-  convert_events();
+  const bool is_converted = convert_dated_events();
   queue_refusals();
   write_blocks();
-  if (earliest_ns <= 0 || error_number_ != 0) {
+  if (earliest_ns <= 0 || !is_converted || error_number_ != 0) {
     files_->record_progress(stamp_format::kNoTimeNs);
     return;
   }

@@ -114,6 +114,8 @@ class EventWriter {
   int run_action(const std::function<void()>& action);
 
   void convert_events();
+  /// Returns false instead if the events should wait for the host's next estimate.
+  bool convert_dated_events();
   /// Queues a block for the refusals that no event has followed.
   void queue_refusals();
   void write_blocks();

@@ -53,14 +53,6 @@ bool has_attribute(const std::filesystem::path& path, const std::string& name) {
   return names.find('\0' + name + '\0') != std::string::npos;
 }
 
-/// Returns whether some user may be able to create files in `directory`, but not to read it.
-bool has_write_only_users(const WriterDirectory& directory) {
-  struct stat status {};
-  check_call(::fstat(directory.get_number(), &status) == 0);
-  return (status.st_mode & ~(status.st_mode >> 1) & (S_IWUSR | S_IWGRP | S_IWOTH)) != 0 ||
-         ::fgetxattr(directory.get_number(), "system.posix_acl_access", nullptr, 0) > 0;
-}
-
 /// The largest number has 20 digits, and a line feed follows.
 using NumberText = std::array<char, 21>;
 
@@ -149,20 +141,22 @@ std::uint64_t read_recorded_number(const WriterDirectory& directory) {
   return std::max(read_number_file(directory), read_number_attribute(directory).value_or(0));
 }
 
-/// Returns the descriptor of the number file, or an empty one if the attribute has the number. The
-/// result of read_recorded_number() never decreases, because only a caller that excludes the other
-/// writers (`has_lock`) and has read no higher number sets the attribute.
+/// Returns the descriptor of the number file, or an empty one if only the attribute can have the
+/// number. The result of read_recorded_number() never decreases, because only a caller that
+/// excludes the other writers (`has_lock`) and has read no higher number sets the attribute.
 OwnedDescriptor record_next_file_number(const WriterDirectory& directory, std::uint64_t file_number,
                                         bool has_lock) {
-  if (has_lock && !has_write_only_users(directory)) {
+  if (has_lock) {
     ::fsetxattr(directory.get_number(), get_number_attribute(directory).c_str(), &file_number,
                 sizeof file_number, 0);
-    if (read_number_attribute(directory) == file_number) {
-      return {};
-    }
   }
   OwnedDescriptor descriptor = open_number_file(directory);
-  check_call(!descriptor.is_empty());
+  if (descriptor.is_empty()) {
+    const int error_number = errno;
+    const bool is_recorded = read_number_attribute(directory) == file_number;
+    check_error_number(error_number == EACCES && is_recorded ? 0 : error_number);
+    return {};
+  }
   check_error_number(raise_number_file(descriptor.get_number(), file_number));
   return descriptor;
 }

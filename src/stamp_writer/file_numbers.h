@@ -10,15 +10,15 @@
 namespace curlew {
 
 /// The writer's directory holds the next number, so that it survives the archiving of every file:
-/// in an extended attribute, or in the file ".NAME.next" if some user cannot use that. Returns 0
-/// without either, and on a failure.
+/// in the file ".NAME.next", which a backup keeps, and in an extended attribute, which outlasts
+/// the removal of all files. Returns 0 without either, and on a failure.
 [[nodiscard]] std::uint64_t read_next_file_number(const std::filesystem::path& writer_path);
 
 struct NumberedFile {
   std::string name;
   std::uint64_t file_number = stamp_format::FileHeader::kNoFileNumber;
   OwnedDescriptor descriptor;
-  /// ".NAME.next", which the caller must sync. Empty if the directory's attribute has the number.
+  /// ".NAME.next", which the caller must sync. Empty if this user cannot write it.
   OwnedDescriptor number_descriptor;
 };
 

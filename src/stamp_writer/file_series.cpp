@@ -92,6 +92,9 @@ void FileSeries::open_file() {
   }
   file_ = std::move(file);
   file_index_ = next_header_.file_index++;
+  if (first_error_number_ != 0) {
+    record_failure(first_error_number_);
+  }
   has_unsynced_blocks_ = true;
 }
 

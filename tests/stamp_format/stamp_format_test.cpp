@@ -4,6 +4,7 @@
 #include <iterator>
 #include <random>
 
+#include "stamp_format/file_name.h"
 #include "support/stamp_file_codec.h"
 
 namespace curlew::stamp_format {
@@ -207,6 +208,13 @@ TEST(StampFormatTest, ReferencePointPlacesEarlierCountersAtItsRate) {
       .counter_ns = 11'000'100'000, .time_ns = kStartNs, .rate_ppb = 10'000};
   EXPECT_EQ(reference.convert_counter(1'000'000'000), kStartNs - 10'000'000'000);
   EXPECT_EQ(reference.convert_counter(kMaxNs), kMaxNs);
+}
+
+TEST(StampFormatTest, OnlyTheNumberInTheHeaderIsRemovedFromASourceName) {
+  EXPECT_EQ(get_source_path("a/orders.10000001.open.stamps", 10'000'001), "a/orders.stamps");
+  EXPECT_EQ(get_source_path("orders.10000001.stamps", 1), "orders.10000001.stamps");
+  EXPECT_EQ(get_source_path("trades.20270110.stamps", FileHeader::kNoFileNumber),
+            "trades.20270110.stamps");
 }
 
 TEST(StampFormatTest, ReadsTheFixtureOfVersion3) {

@@ -78,6 +78,30 @@ TEST_F(IdentityTest, EventsStayListedAfterTheDeletionOfACopy) {
   EXPECT_THAT(fetch_events(get_second(1)), ElementsAre(1));
 }
 
+TEST_F(IdentityTest, PageThatIsRestoredFromABackupGivesANewIndex) {
+  const std::filesystem::path page_path =
+      get_path("curlew-index") / format_page_name(get_page_number(get_cell_number(kStartNs)));
+  ManualWriter writer(get_path("feed.stamps"));
+  write_seconds(writer, 0, 14);
+  publish(get_time_ns(15));
+  publish(get_time_ns(15));
+  copy(page_path, get_path("backup"));
+  write_seconds(writer, 15, 59);
+  for (const bool is_running : {true, false}) {
+    publish(get_time_ns(60));
+    publish(get_time_ns(60));
+    const std::uint64_t index_id = list_interval({}).version.index_id;
+    copy(get_path("backup"), page_path, std::filesystem::copy_options::overwrite_existing);
+    if (!is_running) {
+      restart_publisher(get_time_ns(60));
+    }
+    EXPECT_THAT(publish(get_time_ns(60)).warnings, ElementsAre(testing::HasSubstr("is a copy")));
+    EXPECT_NE(list_interval({}).version.index_id, index_id);
+    EXPECT_TRUE(list_interval(get_second(20)).has_gap);
+    EXPECT_THAT(fetch_events(get_second(20)), ElementsAre(20));
+  }
+}
+
 TEST_F(IdentityTest, ListingIsDurableBeforeItIsVisible) {
   publish(get_time_ns(1));
   int sync_count = 0;

@@ -60,7 +60,8 @@ class DiskModel {
   std::map<std::string, ino_t> list_files() const {
     std::map<std::string, ino_t> inodes;
     for (const auto& entry : std::filesystem::directory_iterator(directory_)) {
-      if (struct stat status{}; ::stat(entry.path().c_str(), &status) == 0) {
+      if (struct stat status{};
+          entry.path().extension() != ".next" && ::stat(entry.path().c_str(), &status) == 0) {
         inodes[entry.path().filename()] = status.st_ino;
       }
     }

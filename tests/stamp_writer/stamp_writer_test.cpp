@@ -134,6 +134,16 @@ TEST_F(StampWriterTest, StaysInItsDirectoryWhenThePathNamesAnother) {
   EXPECT_EQ(decode_path(root / "old/a.00000001.stamps").events.size(), 1U);
 }
 
+TEST_F(StampWriterTest, ContinuesItsNumbersInACopyOfItsDirectoryWithoutAttributes) {
+  ASSERT_FALSE(writer.create_file(path, {.max_file_size = 168}));
+  ASSERT_FALSE(writer.close_file());
+  std::filesystem::remove(directory.get_path() / "a.00000000.stamps");
+  const TemporaryDirectory restored;
+  std::filesystem::copy(directory.get_path(), restored.get_path());
+  ASSERT_FALSE(writer.create_file(restored.get_path() / "a.stamps", {.max_file_size = 168}));
+  EXPECT_TRUE(exists(restored.get_path() / "a.00000001.open.stamps"));
+}
+
 TEST_F(StampWriterTest, DoesNotPublishAnotherFileThatHasItsName) {
   ASSERT_FALSE(writer.create_file(path, {.max_file_size = 1 << 20}));
   std::filesystem::rename(directory.get_path() / "a.00000000.open.stamps",
@@ -379,7 +389,7 @@ TEST_F(StampWriterTest, FailsIfTheNumberCannotBeRecorded) {
   create_directory(directory.get_path() / ("." + name + ".next"));
   EXPECT_EQ(writer.create_file(directory.get_path() / name, {.max_file_size = 168}),
             std::errc::is_a_directory);
-  EXPECT_EQ(list_names().size(), 1U);
+  EXPECT_THAT(list_names(), testing::IsEmpty());
 }
 
 TEST_F(StampWriterTest, OverlappingWritersDoNotReuseAnArchivedNumber) {

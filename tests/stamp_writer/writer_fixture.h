@@ -53,7 +53,9 @@ class WriterFixture : public testing::Test {
   [[nodiscard]] std::vector<std::string> list_names() const {
     std::vector<std::string> names;
     for (const auto& entry : std::filesystem::directory_iterator(directory.get_path())) {
-      names.push_back(entry.path().filename());
+      if (entry.path().extension() != ".next") {
+        names.push_back(entry.path().filename());
+      }
     }
     std::ranges::sort(names);
     return names;

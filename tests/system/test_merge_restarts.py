@@ -23,6 +23,7 @@ def test_restart_does_not_hide_a_lost_file(
     # A power loss removes the unsynced file and its number.
     lost_path.unlink()
     os.setxattr(tmp_path, "user.curlew.next.feed", struct.pack("<Q", 1))
+    (tmp_path / ".feed.next").unlink(missing_ok=True)
     if has_rebooted:
         with first_path.open("r+b") as file:
             os.pwrite(file.fileno(), b"an earlier boot", BOOT_ID_OFFSET)

@@ -62,3 +62,27 @@ writer.close()
 """
     run_script(tmp_path, script)
     assert merge_event_ids(tmp_path / "private") == ([2], True)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as another user")
+@pytest.mark.parametrize("has_number_file", [True, False])
+def test_user_who_cannot_read_the_directory_reuses_no_number(
+    tmp_path: Path, has_number_file: bool
+) -> None:
+    """Release 0.6.0 left only the attribute, which that user can list but not read."""
+    script = f"""
+writer.close()
+curlew.StampWriter("feed", max_file_size=168).close()
+os.unlink("feed.00000000")
+if not {has_number_file}:
+    os.unlink(".feed.next")
+os.chmod(".", 0o733)
+os.chmod(".feed.next", 0o666) if {has_number_file} else None
+os.setgroups([]); os.setgid(65534); os.setuid(65534)
+try:
+    curlew.StampWriter("feed", max_file_size=168).close()
+except PermissionError:
+    pass
+"""
+    run_script(tmp_path, script)
+    assert [path.name for path in tmp_path.glob("feed.*")] == ["feed.00000001"] * has_number_file

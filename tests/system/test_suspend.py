@@ -71,7 +71,8 @@ def start_reader(
 
 
 def list_intervals(csv_text: str) -> list[bool]:
-    rows = csv.DictReader(io.StringIO(csv_text))
+    # The mock does not move the servers' time, so an event after the suspend may be merged last.
+    rows = sorted(csv.DictReader(io.StringIO(csv_text)), key=lambda row: row.get("event_id", ""))
     return [bool(row["earliest_ns"] or row["wide_earliest_ns"]) for row in rows]
 
 
@@ -121,3 +122,21 @@ def test_suspend_ends_the_answers_and_intervals_of_a_paused_daemon(
     counter_path.write_text(f"counter\n{counters[1]}\n")
     restamped = host.run_control("restamp", "--state-dir", host.state_directory, counter_path)
     assert list_intervals(restamped.stdout) == [False]
+
+
+def read_estimates_ns(path: Path) -> list[int]:
+    rows = csv.DictReader(io.StringIO(run_program("curlewctl", "merge", path).stdout))
+    return [int(row["time_ns"] or row["estimate_ns"]) for row in rows]
+
+
+def test_event_after_a_suspend_is_not_dated_before_it(
+    host: Host, environment: dict[str, str], tmp_path: Path
+) -> None:
+    with start_reader(host, environment, tmp_path / "a.stamps") as record_event:
+        with host.start_daemon(env=environment):
+            host.wait_for_rate()
+        assert record_event(0) == "1 1"
+        suspend_machine(environment)
+        assert record_event(1) == "0 0"
+    before_ns, after_ns = read_estimates_ns(tmp_path / "a.stamps")
+    assert after_ns - before_ns >= 59 * 10**9

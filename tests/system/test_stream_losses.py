@@ -1,0 +1,151 @@
+"""A host's losses reach the readers, and its counter events have one time everywhere."""
+
+import contextlib
+import csv
+import io
+import os
+import shutil
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import curlew
+from programs import run_program, start_program, stop_process, wait_until
+from test_stream_changes import SECOND_NS, DirectoryStream, daemon_host, stream
+from test_upgrade import RELEASE_DIRECTORY, requires_releases
+
+__all__ = ["daemon_host", "stream"]
+
+PREVIOUS_RELEASE = RELEASE_DIRECTORY / "0.6.0"
+# For each line, it appends an event at that time. A clock without a page gives counter events.
+WRITER_SCRIPT = """
+import curlew, sys
+clock = curlew.Clock(sys.argv[1])
+with curlew.StampWriter(sys.argv[2], max_file_size=168) as writer:
+    for event_id, line in enumerate(sys.stdin):
+        if time_ns := int(line):
+            writer.append_stamp(curlew.Stamp(time_ns, time_ns - 9, time_ns + 9), event_id)
+        else:
+            writer.append_event(clock, event_id)
+        writer.flush()
+        print(flush=True)
+"""
+
+
+def start_idle_stream(stream: DirectoryStream) -> None:
+    stream.start_publishers()
+    stream.start_mergers()
+    stream.wait_for_states(["complete"] * 20)
+
+
+def list_event_times(text: str) -> list[str]:
+    return [row["time_ns"] or row["estimate_ns"] for row in csv.DictReader(io.StringIO(text))]
+
+
+def follow_to_the_present(stream: DirectoryStream) -> subprocess.CompletedProcess[str]:
+    return stream.run_command("follow", *stream.merger_options, "--to", time.time_ns())
+
+
+def read_sealed_events(stream: DirectoryStream) -> str:
+    arguments = [*stream.merger_options, "--sealed", "--to", time.time_ns()]
+    return stream.run_command("follow", *arguments).stdout
+
+
+def test_truncated_file_is_a_gap_and_is_kept_until_it_is_restored(stream: DirectoryStream) -> None:
+    start_idle_stream(stream)
+    stream.kill_process("a")
+    stream.write_file("a/feed.stamps", [stream.start_ns + 10**8 * n + 10**7 for n in range(40)])
+    expected = stream.merge_files()
+    path = stream.directory / "a/feed.stamps"
+    contents = path.read_bytes()
+    os.truncate(path, len(contents) // 2)
+    stream.start_publishers("a")
+    wait_until(lambda: stream.run_follow().returncode == 1, "the gap")
+    result = stream.run_command("list-merged", "a", "--source=a", *stream.merger_options)
+    assert result.stdout == ""
+    assert "truncated" in result.stderr
+    path.write_bytes(contents)
+    stream.wait_for_output(expected)
+    assert wait_until(stream.list_merged_files, "the file") == ["a/feed.stamps"]
+
+
+def test_refused_events_are_a_gap_and_their_file_is_kept(stream: DirectoryStream) -> None:
+    start_idle_stream(stream)
+    clock = curlew.Clock(stream.runtime_directory)
+    writer = curlew.StampWriter(
+        stream.directory / "a/feed.stamps", buffer_event_count=1, refuses_when_full=True
+    )
+    with contextlib.suppress(OSError):
+        while True:
+            writer.append_event(clock, 7)
+    wait_until(lambda: follow_to_the_present(stream).returncode == 1, "the gap")
+    with contextlib.suppress(OSError):
+        writer.close()
+    result = stream.run_command("list-merged", "a", "--source=a", *stream.merger_options)
+    assert result.stdout == ""
+    assert "refused" in result.stderr
+
+
+def test_counter_events_keep_the_time_of_the_merge_in_a_new_index(stream: DirectoryStream) -> None:
+    start_idle_stream(stream)
+    command = [sys.executable, "-Bc", WRITER_SCRIPT, "no page", stream.directory / "a/early.stamps"]
+    environment = {**os.environ, "PYTHONPATH": str(Path(curlew.__file__).parents[1])}
+    subprocess.run(command, input=b"0\n0\n", env=environment, check=True, capture_output=True)
+    wait_until(lambda: len(stream.list_merged_files()) == 2, "the files")
+    merged = run_program("curlewctl", "merge", *(stream.directory / "a").glob("*.stamps"))
+    expected = list_event_times(merged.stdout)
+    assert all(abs(int(time_ns) - time.time_ns()) < 120 * SECOND_NS for time_ns in expected)
+    stream.kill_process("a")
+    shutil.rmtree(stream.directory / "a/curlew-index")
+    stream.start_publishers("a")
+    wait_until(lambda: len(stream.list_merged_files()) == 2, "the files in the new index")
+    assert list_event_times(follow_to_the_present(stream).stdout) == expected
+
+
+@requires_releases
+def test_publisher_continues_the_index_and_the_writers_of_release_0_6_0(
+    stream: DirectoryStream,
+) -> None:
+    directory = stream.directory / "a"
+    environment = {**os.environ, "PYTHONPATH": str(PREVIOUS_RELEASE / "python")}
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "env": environment}
+    with contextlib.ExitStack() as stack:
+        publisher = stack.enter_context(
+            start_program(
+                *(PREVIOUS_RELEASE / "build/bin/curlewctl", "--runtime-dir"),
+                *(stream.runtime_directory, "publish", directory, "--since=2020-01-01"),
+            )
+        )
+        wait_until((directory / "curlew-index/checkpoint").exists, "the index")
+        command = [sys.executable, "-Bc", WRITER_SCRIPT, "no page"]
+        subprocess.run(
+            [*command, directory / "early.stamps"], input=b"0\n", env=environment, check=True
+        )
+        writer = stack.enter_context(start_program(*command, directory / "feed.stamps", **pipes))
+
+        def append_event(second: int) -> None:
+            assert writer.stdout is not None
+            print(stream.start_ns + second * SECOND_NS, file=writer.stdin, flush=True)
+            writer.stdout.readline()
+
+        for second in range(1, 5):
+            append_event(second)
+        stream.start_publishers("b")
+        stream.start_mergers()
+        wait_until(lambda: "early" in read_sealed_events(stream), "the counter event")
+        wait_until(lambda: list(directory.glob("curlew-index/page.*")), "a page")
+        stop_process(publisher)
+        append_event(5)
+        # Without --since, a new index would leave a gap.
+        stream.start_command("a", "--runtime-dir", stream.runtime_directory, "publish", "a")
+        append_event(6)
+        writer.communicate(timeout=60)
+    wait_until(lambda: len(stream.list_merged_files()) == 7, "all files")
+    stream.remove_mergers()
+    stream.start_mergers()
+    result = follow_to_the_present(stream)
+    assert result.returncode == 0, result.stderr
+    expected = [str(stream.start_ns + second * SECOND_NS) for second in range(1, 7)]
+    assert list_event_times(result.stdout) == [*expected, ""]
+    assert len(list(directory.glob(".placement.*"))) == 1
