@@ -9,7 +9,7 @@ events. An outdated list, or a wrong `from`, left gaps that nothing ended.
 | Decision | Reason |
 | --- | --- |
 | A manifest gets a new edit number only if the source's role changes | Otherwise each `to=` would rewrite every stored manifest: 1.2 million for a week. |
-| A correction of `from` keeps the time since the source first contributed | `b`, then `b from=T`, is either a correction or a replacement without the `to=` step. The evidence of an earlier host decides. |
+| A correction of `from` keeps the time since the source first completed a slice | `b`, then `b from=T`, is either a correction or a replacement without the `to=` step. The evidence of an earlier host decides. |
 | A slice after `to` still lists a reachable host, and expects it if it has events there | Making the lifetime open-ended after one such event would stop all readers when that host is switched off. Extending it to the latest event would give the time before a replacement's index a gap. The table keeps the slices with such events, so a recomputation expects them too. |
 | A slice within 1 ms of a lifetime waits for the host, but gets no gap from it | It has none of the host's events, and needs only their intervals. |
 | An empty disk waits for a confirmed peer, or for an answer of *all* peers | With one answer, two empty disks would confirm each other. A location without a status has answered, so a new stream needs no second running merger. |
@@ -24,6 +24,7 @@ events. An outdated list, or a wrong `from`, left gaps that nothing ended.
 | 27 | A tie united a wrong `from` with its correction, and the correction then looked applied | A line is a no-op only if the last lifetime is its result. |
 | 2144 | An outdated edit overrode a `to`, and its merger lost its disk. The live host's line was then not accepted. | A line with the same `from` is the same host. |
 | 5547 | A `to` that a merger had only at its first start made no edit, so the replacement looked like a correction, and a slice was complete without the lost host | The previous line's `to` is applied first. |
+| 107542 | A merger with an older table merged events after a `to`, but a later edit still excluded the host. Its file was released before its watermark had passed, which gave a false gap. | Such events raise the role at the manifest's own edit number. |
 
 With the old logic put back one rule at a time, the model fails within 13 seeds for each of these: a removed name is forgotten, a name has one lifetime, an empty disk does not
 wait, `to` is trusted, and a gap is final.

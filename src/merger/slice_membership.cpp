@@ -79,15 +79,19 @@ void settle_members(const SliceJob& job, std::span<const StreamSource> lines,
     if (record == nullptr) {
       continue;
     }
-    const SourceRole role = get_slice_role(*record, &source, job.interval);
-    if (role != record->get_role(job.interval)) {
-      source.membership = std::max(source.membership, {record->edit_number, role});
-      outcome.overrun_names.push_back(source.name);
+    // Events after a `to` also refute an edit that this merger does not know yet.
+    if (const StreamSource* line = find_source_line(lines, source.name);
+        has_events(source) &&
+        (record->is_after_lifetime(job.interval) ||
+         (line != nullptr && line->lifetime.end_ns <= job.interval.begin_ns))) {
+      source.membership.role = SourceRole::kExpected;
+      if (record->get_role(job.interval) != SourceRole::kExpected) {
+        outcome.overrun_names.push_back(source.name);
+      }
     }
     if (job.interval.begin_ns < record->first_covered_ns &&
         record->lifetimes.back().overlaps(job.interval) &&
-        (has_events(source) ||
-         (source.coverage == SourceState::kComplete && source.version.index_id != 0))) {
+        source.coverage == SourceState::kComplete && source.version.index_id != 0) {
       outcome.newly_covered_names.push_back(source.name);
     }
   }

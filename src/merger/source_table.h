@@ -37,7 +37,7 @@ struct SourceRecord {
   StreamInterval line_lifetime;           ///< Of the line that made the edit.
   std::vector<StreamInterval> lifetimes;  ///< Sorted, disjoint and not empty.
   bool is_retired = false;                ///< Its line was removed, so no slice waits for it.
-  /// The start of the first slice of the last lifetime to which the source has contributed.
+  /// The start of the first slice of the last lifetime that the source has listed without a gap.
   std::int64_t first_covered_ns = kStreamLimit;
   /// The times after a `to` at which it has had events. They outlast every edit. Sorted.
   std::vector<StreamInterval> overruns;
@@ -49,7 +49,7 @@ struct SourceRecord {
   /// Returns whether `slice` follows the end of a lifetime, and is in no other.
   [[nodiscard]] bool is_after_lifetime(const StreamInterval& slice) const;
 
-  /// Records that the source has contributed to `slice`. Returns whether that was unknown.
+  /// Records that the source has listed `slice` without a gap. Returns whether that was unknown.
   bool add_coverage(const StreamInterval& slice);
   /// Records events in `slice`, which is_after_lifetime(). Returns whether that was unknown.
   bool add_overrun(const StreamInterval& slice);
