@@ -24,7 +24,7 @@ events. An outdated list, or a wrong `from`, left gaps that nothing ended.
 | 27 | A tie united a wrong `from` with its correction, and the correction then looked applied | A line is a no-op only if the last lifetime is its result. |
 | 2144 | An outdated edit overrode a `to`, and its merger lost its disk. The live host's line was then not accepted. | A line with the same `from` is the same host. |
 | 5547 | A `to` that a merger had only at its first start made no edit, so the replacement looked like a correction, and a slice was complete without the lost host | The previous line's `to` is applied first. |
-| 107542 | A merger with an older table merged events after a `to`, but a later edit still excluded the host. Its file was released before its watermark had passed, which gave a false gap. | Such events raise the role at the manifest's own edit number. |
+| 107542 | A merger with an older table merged events after a `to`, but a later edit still excluded the host. Its file was released before its watermark had passed, which gave a false gap. | Such events raise the role at the manifest's own edit number, and a file is released by its source's coverage, not by its state. |
 
 With the old logic put back one rule at a time, the model fails within 13 seeds for each of these: a removed name is forgotten, a name has one lifetime, an empty disk does not
 wait, `to` is trusted, and a gap is final.

@@ -252,7 +252,7 @@ class World : protected GroundTruth {
             const Source& source = sources_[source_index];
             return has_block(entry->second, {source.name, {source.writer_id, file_index}},
                              offset) &&
-                   entry->second.find_source(source.name)->get_state() == SourceState::kComplete;
+                   entry->second.find_source(source.name)->coverage == SourceState::kComplete;
           });
     }
     files[file_index].is_deleted = files[file_index].is_deleted || is_merged;
