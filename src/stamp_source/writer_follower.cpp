@@ -168,15 +168,11 @@ Result<WriterFollower::Step> WriterFollower::follow_unlocked_file(
     has_ended_for_good_ = registration.has_records();
     return Step::kEnd;
   }
-  if (needs_more_evidence(update) || (is_growing && !evidence.record)) {
+  if (needs_more_evidence(update) || (is_growing && !evidence.record) ||
+      --update.remaining_entry_count < 0) {
     return Step::kWait;
   }
-  if (position_.state != State::kAwaitingNextFile) {
-    if (--update.remaining_entry_count < 0) {
-      return Step::kWait;
-    }
-    CURLEW_RETURN_IF_ERROR(find_remaining_loss(update, registration, evidence, is_growing));
-  }
+  CURLEW_RETURN_IF_ERROR(find_remaining_loss(update, registration, evidence, is_growing));
   if (recorded_kind != BlockKind::kOrdinary) {
     position_.state =
         recorded_kind == BlockKind::kEndOfSeries ? State::kClosed : State::kAwaitingNextFile;
@@ -187,10 +183,7 @@ Result<WriterFollower::Step> WriterFollower::follow_unlocked_file(
   // Without records, a last block of kind 1 requires another file.
   if (has_later_file ||
       (position_.state == State::kAwaitingNextFile && !registration.has_records())) {
-    const bool skips_files = !indexer_ && !evidence.record &&
-                             position_.state != State::kAwaitingNextFile &&
-                             skips_to_next_file(update);
-    begin_file(skips_files ? find_next_file(update)->header.file_index : position_.file_index + 1);
+    begin_next_file(update, evidence);
     return Step::kContinue;
   }
   record_death(update, evidence);
@@ -200,6 +193,9 @@ Result<WriterFollower::Step> WriterFollower::follow_unlocked_file(
 Result<> WriterFollower::find_remaining_loss(IndexUpdate& update,
                                              const RegistrationReader& registration,
                                              const FileEvidence& evidence, bool is_growing) {
+  if (position_.state == State::kAwaitingNextFile) {
+    return {};
+  }
   if (indexer_) {
     CURLEW_RETURN_IF_ERROR(indexer_->check_file_end(update, position_));
     add_found_losses(update);
@@ -275,9 +271,13 @@ Result<> WriterFollower::record_missing_file(IndexUpdate& update, const FileEvid
   return {};
 }
 
-void WriterFollower::begin_file(std::uint64_t file_index) {
+void WriterFollower::begin_next_file(const IndexUpdate& update, const FileEvidence& evidence) {
+  const bool skips_files = !indexer_ && !evidence.record &&
+                           position_.state != State::kAwaitingNextFile &&
+                           skips_to_next_file(update);
+  position_.file_index =
+      skips_files ? find_next_file(update)->header.file_index : position_.file_index + 1;
   position_.state = State::kReading;
-  position_.file_index = file_index;
   position_.offset = position_.range_offset = sizeof(stamp_format::FileHeader);
   position_.file_watermark_ns = kNoTimeNs;
   seen_size_ = 0;

@@ -49,7 +49,7 @@ class WriterFollower {
   /// Returns whether the files between the missing one and the next file are too many, or too old,
   /// for a loss each.
   [[nodiscard]] bool skips_to_next_file(const IndexUpdate& update) const;
-  void begin_file(std::uint64_t file_index);
+  void begin_next_file(const IndexUpdate& update, const stamp_format::FileEvidence& evidence);
   void record_death(IndexUpdate& update, const stamp_format::FileEvidence& evidence);
 
   std::uint64_t writer_id_;
