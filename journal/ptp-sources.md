@@ -5,7 +5,7 @@
 With two tolerated liars, a site with two NTP servers lost its time within two minutes of a WAN cut, although it had a PTP feed.
 
 **Invariant: each exchange of an honest source holds true time, whatever is lost, copied or reordered, and a source gives one only with
-current evidence of lock.** `PtpFaultTest` checks it on 24 seeds. The estimator is unchanged.
+current evidence of lock.** `PtpFaultTest` checks it on 24 seeds. The estimator is unchanged. Release 0.7.0 made that evidence [two-sided](ptp-lock-evidence.md).
 
 ## Choices
 

@@ -97,6 +97,10 @@ class PtpTransport final : public ClientTransport {
     const ByteView bytes =
         has_headers ? find_ptp_payload(datagram->bytes, server_address_) : datagram->bytes;
     conflict_detector_.record_reply(bytes, std::chrono::steady_clock::now().time_since_epoch());
+    if (const std::optional<PtpMessage> message = decode_ptp_message(bytes);
+        message && message->type == PtpMessageType::kAnnounce) {
+      return ReceivedReply{bytes, estimate_arrival(datagram->kernel_time)};
+    }
     // Unlike a reply, a Sync may have arrived before the sample.
     const std::uint64_t counter_receive =
         std::max(clocks_.locate_packet(datagram->kernel_time, last_sample_).latest,
@@ -107,6 +111,16 @@ class PtpTransport final : public ClientTransport {
   }
 
  private:
+  /// An Announce limits no time, but must not look newer than it is after a wait in its socket.
+  [[nodiscard]] std::uint64_t estimate_arrival(std::optional<UnixTime> kernel_time) const {
+    constexpr Duration kMaxAge = std::chrono::minutes{1};
+    const UnixTime now = clocks_.read_system_time();
+    const Duration age = std::clamp(now - kernel_time.value_or(now), Duration{}, kMaxAge);
+    const std::uint64_t counter = clocks_.read_counter();
+    return counter - std::min(counter, static_cast<std::uint64_t>(to_seconds(age) *
+                                                                  clocks_.ticks_per_second));
+  }
+
   UdpSocket event_socket_;
   UdpSocket general_socket_;
   /// An epoll instance with both sockets.

@@ -133,7 +133,7 @@ void Host::State::send_request(const DuePoll& poll, CounterTicks now, CounterTim
 }
 
 Duration Host::State::get_poll_interval(std::size_t server_index) {
-  return std::max(servers.get_poll_interval(servers.get_server(server_index)),
+  return std::max(servers.get_exchange_interval(servers.get_server(server_index)),
                   poll_scheduler.get_poll_interval(server_index));
 }
 
@@ -271,10 +271,12 @@ void Host::handle_packet(std::size_t server_index, ByteView packet, CounterTicks
   if (server.ptp_source) [[unlikely]] {
     // An unpolled server keeps sending until its grants expire.
     if (!server.is_duplicate) {
-      state.handle_ptp_result(server_index,
-                              server.ptp_source->process_packet(packet, receive_counter,
-                                                                transmit_counter, counter_time),
-                              transmit_counter, receive_counter);
+      state.handle_ptp_result(
+          server_index,
+          server.ptp_source->process_packet(
+              packet, receive_counter, transmit_counter,
+              state.timekeeper.get_scale().to_counter_time(receive_counter), counter_time),
+          transmit_counter, receive_counter);
     }
     return;
   }

@@ -92,14 +92,24 @@ void Host::State::handle_ptp_result(std::size_t server_index, const PtpActions& 
     retract_exchanges(server_index,
                       timekeeper.get_scale().to_counter_time(*result.suspect_counter));
   }
-  ReplyResult reply{result.status, result.measurement.value_or(Measurement{})};
-  if (result.measurement && !check_time_scale(server_index, reply.measurement)) {
-    reply.status = ReplyStatus::kInvalidTimestamp;
-  } else if (result.measurement) {
-    servers.apply_max_error(server_index, reply);
-    add_leap_vote(server_index, reply.measurement.reply_flag, result.can_deny_leap_second);
+  if (result.measurements.empty()) {
+    ReplyResult reply{result.status};
+    record_reply(server_index, reply, result.request_index, transmit_counter, receive_counter);
   }
-  record_reply(server_index, reply, result.request_index, transmit_counter, receive_counter);
+  for (const Measurement& measurement : result.measurements) {
+    ReplyResult reply{ReplyStatus::kMeasured, measurement};
+    if (check_time_scale(server_index, measurement)) {
+      servers.apply_max_error(server_index, reply);
+      add_leap_vote(server_index, measurement.reply_flag, result.can_deny_leap_second);
+    } else {
+      reply.status = ReplyStatus::kInvalidTimestamp;
+    }
+    record_reply(server_index, reply, result.request_index, transmit_counter, receive_counter);
+  }
+  if (!result.measurements.empty() &&
+      servers.get_server(server_index).settings.kind == SourceKind::kPtp) {
+    timekeeper.handle_delayed_exchanges();
+  }
 }
 
 void Host::handle_clock_reading(std::size_t server_index, const PhcReading& reading,

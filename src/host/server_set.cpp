@@ -187,7 +187,7 @@ void ServerSet::record_reply(std::size_t server_index, const ReplyResult& reply,
   }
   if (!is_drop_reason(status)) {
     server.backoff.handle_valid_reply();
-    server.exchange_poll_interval = get_poll_interval(server);
+    server.exchange_poll_interval = get_exchange_interval(server);
     return;
   }
   ++server.dropped_packet_count;

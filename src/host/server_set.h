@@ -152,6 +152,13 @@ class ServerSet {
     return std::max(poll_interval_, server.backoff.get_min_interval());
   }
 
+  /// Returns get_poll_interval(), or the longer time for which the server's exchanges may wait.
+  [[nodiscard]] Duration get_exchange_interval(const ServerState& server) const {
+    return std::max(
+        get_poll_interval(server),
+        server.ptp_source ? server.ptp_source->get_min_measurement_interval() : Duration{});
+  }
+
   /// Returns whether more of `votes` than may lie have a fresh exchange with a local reference,
   /// given that the server `local_index` has one.
   [[nodiscard]] bool has_local_quorum(const VoteTable& votes, std::size_t local_index,

@@ -53,6 +53,15 @@ class Timekeeper {
   /// because a value is out of range or ambiguous.
   std::optional<Exchange> add_exchange(const Exchange& exchange, int leap_direction);
 
+  /// Call after exchanges whose delivery varies by a fraction of a second. If they have just missed
+  /// the next update, it does not wait for further ones.
+  void handle_delayed_exchanges() {
+    constexpr Duration kMaxDelay = std::chrono::milliseconds{250};
+    if (now_ < exchange_deadline_ && exchange_deadline_ <= now_ + kMaxDelay) {
+      schedule_update(exchange_deadline_ - now_);
+    }
+  }
+
   /// Returns CounterTime::max() if only an exchange can change the page.
   [[nodiscard]] CounterTime get_next_timer() const { return timer_deadline_; }
 

@@ -10,21 +10,28 @@
 namespace curlew {
 
 PtpActions PtpSource::process_packet(ByteView bytes, std::uint64_t counter_receive,
-                                     std::optional<std::uint64_t> counter_send, CounterTime now) {
+                                     std::optional<std::uint64_t> counter_send,
+                                     CounterTime receive_time, CounterTime now) {
   PtpActions actions;
   const std::optional<PtpMessage> message = decode_ptp_message(bytes);
-  actions.status = message && message->domain == settings_.domain
-                       ? handle_message(*message, {counter_receive, counter_send, now}, actions)
-                       : ReplyStatus::kMalformed;
-  ++reply_counts_[static_cast<std::size_t>(actions.status)];
+  actions.status =
+      message && message->domain == settings_.domain
+          ? handle_message(*message, {counter_receive, counter_send, receive_time, now}, actions)
+          : ReplyStatus::kMalformed;
+  count_replies(actions);
   return actions;
 }
 
 PtpActions PtpSource::process_reading(const PhcReading& reading) {
   PtpActions actions;
   actions.status = handle_reading(reading, actions);
-  ++reply_counts_[static_cast<std::size_t>(actions.status)];
+  count_replies(actions);
   return actions;
+}
+
+void PtpSource::count_replies(const PtpActions& actions) {
+  reply_counts_[static_cast<std::size_t>(actions.status)] +=
+      std::max<std::size_t>(actions.measurements.size(), 1);
 }
 
 void PtpSource::initialize_identity(NonceSource& nonce_source) {
@@ -65,7 +72,7 @@ ReplyStatus PtpSource::add_measurement(Measurement exchange, SourceKind kind,
   exchange.rests_on_declaration = true;
   exchange.answered_request_index = exchange.request_index;
   exchange.reply_flag = {exchange.counter_send, exchange.server_receive, exchange.leap};
-  actions.measurement = exchange;
+  actions.measurements.push_back(exchange);
   // IEEE 1588 requires both leap flags to be false on any other time scale.
   actions.can_deny_leap_second = (grandmaster.time_flags & Grandmaster::kPtpTimescale) != 0;
   return ReplyStatus::kMeasured;

@@ -41,9 +41,10 @@ struct PtpActions {
   std::optional<PhcRequest> clock_request;
   /// For a poll, the request that it started. Otherwise the request that has got its reply.
   std::optional<std::uint64_t> request_index;
-  /// Its times are UTC, and its `root_distance` is only the error that the source admits.
-  std::optional<Measurement> measurement;
-  /// Whether the source of `measurement` could have announced a leap second.
+  /// Oldest first. Their times are UTC, and `root_distance` is only the error that the source
+  /// admits.
+  std::vector<Measurement> measurements;
+  /// Whether the source of `measurements` could have announced a leap second.
   bool can_deny_leap_second = false;
   /// Earlier measurements from this counter value on are invalid.
   std::optional<std::uint64_t> suspect_counter;
@@ -51,8 +52,8 @@ struct PtpActions {
 };
 
 /// The protocol state of a PTP server or a PTP hardware clock. It gives a measurement only with
-/// current evidence that its grandmaster is locked. The caller schedules polls. Does no I/O, and is
-/// not thread-safe. `now` is the counter in nominal nanoseconds.
+/// evidence that its grandmaster was locked at that time. The caller schedules polls. Does no I/O,
+/// and is not thread-safe. `now` is the counter in nominal nanoseconds.
 class PtpSource {
  public:
   virtual ~PtpSource() = default;
@@ -61,10 +62,11 @@ class PtpSource {
   [[nodiscard]] virtual PtpActions start_poll(std::uint64_t counter_send, CounterTime now,
                                               NonceSource& nonce_source) = 0;
 
-  /// Accepts any bytes. The counters are as in ClientAssociation::process_reply().
+  /// Accepts any bytes. The counters are as in ClientAssociation::process_reply(), and
+  /// `receive_time` is `counter_receive` on the scale of `now`.
   [[nodiscard]] PtpActions process_packet(ByteView bytes, std::uint64_t counter_receive,
                                           std::optional<std::uint64_t> counter_send,
-                                          CounterTime now);
+                                          CounterTime receive_time, CounterTime now);
 
   [[nodiscard]] PtpActions process_reading(const PhcReading& reading);
 
@@ -77,6 +79,9 @@ class PtpSource {
   /// Whether the caller may poll more often than once in each poll interval.
   [[nodiscard]] virtual bool allows_fast_polls() const { return false; }
 
+  /// Returns the shortest mean time between two events with measurements, however fast the polls.
+  [[nodiscard]] virtual Duration get_min_measurement_interval() const { return {}; }
+
   /// The latest known one.
   [[nodiscard]] const std::optional<Grandmaster>& get_grandmaster() const { return grandmaster_; }
   [[nodiscard]] std::uint64_t get_request_count() const { return request_count_; }
@@ -86,6 +91,7 @@ class PtpSource {
   struct Arrival {
     std::uint64_t counter_receive = 0;
     std::optional<std::uint64_t> counter_send;
+    CounterTime receive_time;
     CounterTime now;
   };
 
@@ -104,7 +110,7 @@ class PtpSource {
   void initialize_identity(NonceSource& nonce_source);
   [[nodiscard]] Bytes encode_request(PtpMessage message) const;
 
-  /// Sets `actions.measurement` from `exchange`, whose server times are on the time scale of
+  /// Extends `actions.measurements` with `exchange`, whose server times are on the time scale of
   /// `grandmaster`. That is at most `max_age` old.
   [[nodiscard]] ReplyStatus add_measurement(Measurement exchange, SourceKind kind,
                                             const Grandmaster& grandmaster, Duration max_age,
@@ -117,6 +123,8 @@ class PtpSource {
   std::uint64_t last_counter_receive_ = 0;
 
  private:
+  void count_replies(const PtpActions& actions);
+
   ReplyCounts reply_counts_{};
 };
 

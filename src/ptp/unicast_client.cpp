@@ -13,6 +13,9 @@ constexpr Duration kSyncLifetime = std::chrono::seconds{1};
 constexpr std::size_t kMaxSyncCount = 32;
 /// An Announce whose sequence ID is less than this below the latest one was overtaken.
 constexpr std::uint16_t kAnnounceReorderWindow = 1024;
+/// A server may number the messages of all its clients in one sequence, and pass that window in one
+/// interval. A copy is still recognized by this many recent IDs.
+constexpr std::size_t kRecentAnnounceCount = 16;
 
 /// A positive correction field is a switch's claim, and would narrow the limit. A negative one is
 /// part of the server's timestamp, and widens it. Rounds down.
@@ -25,7 +28,10 @@ Duration get_negative_correction(const PtpMessage& message) {
 UnicastClient::UnicastClient(const PtpSettings& settings) : PtpSource(settings) { reset_grants(); }
 
 void UnicastClient::reset_grants() {
-  grants_ = {{PtpMessageType::kAnnounce, 0, 1},
+  // The wait for an Announce ages each exchange, so a faster Sync gets a faster Announce.
+  const auto log_announce_interval =
+      static_cast<std::int8_t>(std::clamp(settings_.log_sync_interval + 1, -2, 0));
+  grants_ = {{PtpMessageType::kAnnounce, log_announce_interval, 1},
              {PtpMessageType::kSync, settings_.log_sync_interval, 0},
              {PtpMessageType::kDelayResponse, settings_.log_sync_interval, 0}};
 }
@@ -61,8 +67,9 @@ void UnicastClient::discard_requests() {
   requests_.clear();
   syncs_.clear();
   grandmaster_.reset();
-  unconfirmed_counter_.reset();
-  last_counter_receive_ = 0;
+  pending_exchanges_.clear();
+  min_lock_time_ = second_series_end_ = CounterTime::min();
+  last_counter_receive_ = last_sync_counter_ = 0;
 }
 
 std::string UnicastClient::describe_problem(CounterTime now) const {
@@ -84,6 +91,14 @@ std::string UnicastClient::describe_problem(CounterTime now) const {
 bool UnicastClient::allows_fast_polls() const {
   return grants_[kSyncGrant].has_preferred_interval() &&
          grants_[kDelayGrant].has_preferred_interval();
+}
+
+Duration UnicastClient::get_min_measurement_interval() const {
+  return std::max(grants_[kAnnounceGrant].get_interval(), grants_[kSyncGrant].get_interval());
+}
+
+bool UnicastClient::is_locked() const {
+  return grandmaster_ && describe_unusable_time(*grandmaster_, settings_.max_clock_class).empty();
 }
 
 bool UnicastClient::is_missing(GrantIndex index, CounterTime now) const {
@@ -119,7 +134,10 @@ ReplyStatus UnicastClient::handle_message(const PtpMessage& message, const Arriv
   const ReplyStatus status = message.type == kDelayResponse
                                  ? handle_delay_response(message, arrival, actions)
                                  : handle_sync(message, arrival);
-  return is_drop_reason(status) ? status : complete_exchange(arrival.now, actions);
+  if (!is_drop_reason(status)) {
+    complete_exchange(arrival.now);
+  }
+  return status;
 }
 
 ReplyStatus UnicastClient::handle_signaling(const PtpMessage& message, CounterTime now,
@@ -144,36 +162,76 @@ ReplyStatus UnicastClient::handle_signaling(const PtpMessage& message, CounterTi
   return ReplyStatus::kDeferred;
 }
 
+bool UnicastClient::is_repeated_announce(std::uint16_t sequence_id) const {
+  return std::ranges::count(announce_sequence_ids_, sequence_id) != 0 ||
+         static_cast<std::uint16_t>(announce_sequence_ids_.back() - sequence_id) <
+             kAnnounceReorderWindow;
+}
+
 ReplyStatus UnicastClient::handle_announce(const PtpMessage& message, const Arrival& arrival,
                                            PtpActions& actions) {
-  const bool is_usable =
-      describe_unusable_time(message.grandmaster, settings_.max_clock_class).empty();
-  const bool is_continued =
-      !is_missing(kAnnounceGrant, arrival.now) && message.source.clock_identity == server_identity_;
-  if (is_continued && is_usable &&
-      static_cast<std::uint16_t>(announce_sequence_id_ - message.sequence_id) <
-          kAnnounceReorderWindow) {
+  const Grandmaster& grandmaster = message.grandmaster;
+  const bool is_usable = describe_unusable_time(grandmaster, settings_.max_clock_class).empty();
+  const Duration timeout = grants_[kAnnounceGrant].get_receipt_timeout();
+  std::optional<CounterTime>& last_arrival = arrival_times_[kAnnounceGrant];
+  const bool is_continued = last_arrival &&
+                            std::chrono::abs(arrival.receive_time - *last_arrival) <= timeout &&
+                            message.source.clock_identity == server_identity_;
+  if (is_usable && is_continued && is_repeated_announce(message.sequence_id)) {
     return ReplyStatus::kDuplicate;
   }
-  // The change happened at an unknown time since the previous Announce.
-  const bool has_changed =
-      !grandmaster_ || !is_usable ||
-      !describe_unusable_time(*grandmaster_, settings_.max_clock_class).empty() ||
-      get_utc_offset(*grandmaster_) != get_utc_offset(message.grandmaster) ||
-      get_announced_error(*grandmaster_) < get_announced_error(message.grandmaster);
-  if (has_changed) {
-    actions.suspect_counter = unconfirmed_counter_;
+  if (is_usable && arrival.receive_time < min_lock_time_) {
+    return ReplyStatus::kUnsynchronized;
   }
-  if (has_changed || !is_continued) {
+  if (!is_usable) {
+    min_lock_time_ = arrival.receive_time + timeout;
+  }
+  const Duration error = get_announced_error(grandmaster);
+  ReplyStatus status = is_usable ? ReplyStatus::kDeferred : ReplyStatus::kUnsynchronized;
+  if (is_usable && is_continued && is_locked() && grandmaster.identity == grandmaster_->identity &&
+      get_utc_offset(grandmaster) == get_utc_offset(*grandmaster_)) {
+    announced_error_ = std::max(error, get_announced_error(*grandmaster_));
+    status = confirm_exchanges(grandmaster, arrival, actions);
+  } else {
+    // The change happened at an unknown time since the previous Announce.
+    announced_error_ = error;
+    pending_exchanges_.clear();
     completed_index_ = request_count_;
     syncs_.clear();
   }
-  unconfirmed_counter_.reset();
-  grandmaster_ = message.grandmaster;
+  if (!is_continued) {
+    announce_sequence_ids_.clear();
+  } else if (announce_sequence_ids_.size() == kRecentAnnounceCount) {
+    announce_sequence_ids_.pop_front();
+  }
+  announce_sequence_ids_.push_back(message.sequence_id);
+  grandmaster_ = grandmaster;
   server_identity_ = message.source.clock_identity;
-  announce_sequence_id_ = message.sequence_id;
-  arrival_times_[kAnnounceGrant] = arrival.now;
-  return is_usable ? ReplyStatus::kDeferred : ReplyStatus::kUnsynchronized;
+  last_arrival = arrival.receive_time;
+  return status;
+}
+
+ReplyStatus UnicastClient::confirm_exchanges(const Grandmaster& grandmaster, const Arrival& arrival,
+                                             PtpActions& actions) {
+  const Duration error = get_announced_error(grandmaster);
+  ReplyStatus status = ReplyStatus::kDeferred;
+  for (PendingExchange& pending : std::exchange(pending_exchanges_, {})) {
+    Measurement& measurement = pending.measurement;
+    pending.announced_error = std::max(pending.announced_error, error);
+    if (measurement.counter_receive > arrival.counter_receive) {
+      pending_exchanges_.push_back(pending);
+      continue;
+    }
+    if (arrival.now < second_series_end_) {
+      // The timestamp may be that of another Sync, but it precedes its own message.
+      measurement.counter_receive =
+          std::max(measurement.counter_receive, pending.timestamp_counter);
+    }
+    measurement.root_distance = pending.announced_error - error;
+    status =
+        add_measurement(measurement, SourceKind::kPtp, grandmaster, pending.announce_age, actions);
+  }
+  return actions.measurements.empty() ? status : ReplyStatus::kMeasured;
 }
 
 ReplyStatus UnicastClient::handle_sync(const PtpMessage& message, const Arrival& arrival) {
@@ -190,6 +248,8 @@ ReplyStatus UnicastClient::handle_sync(const PtpMessage& message, const Arrival&
     // If this is another Sync with the same ID, the Follow_Up may have its later timestamp.
     if (!sync.server_transmit) {
       sync.counter_receive = arrival.counter_receive;
+    } else if (!is_sync && message.timestamp != *sync.server_transmit) {
+      second_series_end_ = arrival.now + grants_[kSyncGrant].get_receipt_timeout();
     }
     return ReplyStatus::kDuplicate;
   }
@@ -200,6 +260,7 @@ ReplyStatus UnicastClient::handle_sync(const PtpMessage& message, const Arrival&
   }
   if (!is_sync || !message.is_two_step) {
     sync.server_transmit = message.timestamp;
+    sync.timestamp_counter = arrival.counter_receive;
   }
   return ReplyStatus::kDeferred;
 }
@@ -221,6 +282,9 @@ ReplyStatus UnicastClient::handle_delay_response(const PtpMessage& message, cons
         if (std::exchange(later.has_transmit_timestamp, false)) {
           actions.suspect_counter = request->counter_send;
           completed_index_ = request_count_;
+          std::erase_if(pending_exchanges_, [&request](const PendingExchange& pending) {
+            return pending.measurement.request_index >= request->index;
+          });
         }
       }
     }
@@ -236,10 +300,9 @@ ReplyStatus UnicastClient::handle_delay_response(const PtpMessage& message, cons
   return ReplyStatus::kDeferred;
 }
 
-ReplyStatus UnicastClient::complete_exchange(CounterTime now, PtpActions& actions) {
-  if (!grandmaster_ || is_missing(kAnnounceGrant, now) ||
-      !describe_unusable_time(*grandmaster_, settings_.max_clock_class).empty()) {
-    return ReplyStatus::kDeferred;
+void UnicastClient::complete_exchange(CounterTime now) {
+  if (!is_locked() || is_missing(kAnnounceGrant, now)) {
+    return;
   }
   for (auto request = requests_.rbegin();
        request != requests_.rend() && request->index > completed_index_ &&
@@ -247,26 +310,25 @@ ReplyStatus UnicastClient::complete_exchange(CounterTime now, PtpActions& action
        ++request) {
     const auto sync = std::ranges::find_if(syncs_, [&](const SyncRecord& candidate) {
       return candidate.server_transmit && candidate.counter_receive >= request->counter_send &&
-             candidate.counter_receive > last_counter_receive_;
+             candidate.counter_receive > last_sync_counter_;
     });
     if (!request->server_receive || sync == syncs_.end()) {
       continue;
     }
     completed_index_ = request->index;
-    const ReplyStatus status = add_measurement(
-        {.counter_send = request->counter_send,
-         .server_receive = UnixTime{*request->server_receive},
-         .server_transmit = UnixTime{sync->server_transmit.value_or(Duration{}) + sync->correction},
-         .counter_receive = sync->counter_receive.value_or(0),
-         .request_index = request->index},
-        SourceKind::kPtp, *grandmaster_, now - arrival_times_[kAnnounceGrant].value_or(now),
-        actions);
-    if (actions.measurement && !unconfirmed_counter_) {
-      unconfirmed_counter_ = request->counter_send;
-    }
-    return status;
+    last_sync_counter_ = sync->counter_receive.value_or(0);
+    pending_exchanges_.push_back(
+        {.measurement = {.counter_send = request->counter_send,
+                         .server_receive = UnixTime{*request->server_receive},
+                         .server_transmit = UnixTime{sync->server_transmit.value_or(Duration{}) +
+                                                     sync->correction},
+                         .counter_receive = last_sync_counter_,
+                         .request_index = request->index},
+         .timestamp_counter = sync->timestamp_counter,
+         .announced_error = announced_error_,
+         .announce_age = now - arrival_times_[kAnnounceGrant].value_or(now)});
+    return;
   }
-  return ReplyStatus::kDeferred;
 }
 
 }  // namespace curlew

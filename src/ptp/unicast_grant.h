@@ -36,6 +36,7 @@ class UnicastGrant {
   [[nodiscard]] bool has_preferred_interval() const {
     return log_interval_ <= preferred_log_interval_;
   }
+  [[nodiscard]] Duration get_interval() const { return decode_log_interval(log_interval_); }
   /// Returns the time without a message after which they count as missing.
   [[nodiscard]] Duration get_receipt_timeout() const;
 

@@ -39,20 +39,21 @@ class PtpSession {
       }
       detector_.record_reply(packet, Duration(counter_));
       ++counter_;
-      PtpActions actions = source_->process_packet(packet, counter_, std::nullopt, get_now());
+      PtpActions actions =
+          source_->process_packet(packet, counter_, std::nullopt, get_now(), get_now());
       if (actions.clock_request) {
         actions = source_->process_reading(
             {actions.clock_request->request_index, counter_,
              Duration{ptp4l_.get_clock_time(time).count() ^ input_.read_number<std::int64_t>()},
              counter_, Duration{input_.read_number<std::int64_t>()}});
       }
-      if (const std::optional<Measurement>& measurement = actions.measurement) {
+      for (const Measurement& measurement : actions.measurements) {
         require_invariant(
-            Exchange{.counter_send = CounterTime{Duration(measurement->counter_send)},
-                     .server_receive = measurement->server_receive,
-                     .server_transmit = measurement->server_transmit,
-                     .counter_receive = CounterTime{Duration(measurement->counter_receive)},
-                     .root_distance = measurement->root_distance}
+            Exchange{.counter_send = CounterTime{Duration(measurement.counter_send)},
+                     .server_receive = measurement.server_receive,
+                     .server_transmit = measurement.server_transmit,
+                     .counter_receive = CounterTime{Duration(measurement.counter_receive)},
+                     .root_distance = measurement.root_distance}
                 .is_in_range());
       }
     }

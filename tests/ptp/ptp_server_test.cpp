@@ -60,6 +60,17 @@ TEST_F(PtpServerTest, AcceptsASlowerRateAndKeepsToIt) {
   EXPECT_LE(peer.delay_request_count - request_count, 61);
 }
 
+TEST_F(PtpServerTest, FreshnessAllowsForTheWaitForSyncAndAnnounce) {
+  use_only_peer();
+  settings.poll_interval = kRelayPollInterval;
+  settings.servers[0].ptp.log_sync_interval = 0;
+  synchronize_host();
+  for (int index = 0; index < 300; ++index) {
+    run_for(100ms);
+    ASSERT_EQ(read_clock().status, ClockStatus::kSynchronized);
+  }
+}
+
 TEST_F(PtpServerTest, FasterPollsKeepToTheGrantedRate) {
   PtpPeer& peer = use_only_peer();
   settings.servers[0].ptp.log_sync_interval = -1;

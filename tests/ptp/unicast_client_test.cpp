@@ -22,7 +22,7 @@ class UnicastClientTest : public testing::Test {
     for (const Bytes& request : client.start_poll(counter, get_now(), nonce_source).messages) {
       identity = decode_ptp_message(request).value().source;
       const Bytes grant = server.handle_message(request, {}).at(0);
-      std::ignore = client.process_packet(grant, counter, {}, get_now());
+      std::ignore = client.process_packet(grant, counter, {}, get_now(), get_now());
     }
     std::ignore = receive_announce(100, 6);
     start_request();
@@ -41,7 +41,8 @@ class UnicastClientTest : public testing::Test {
     if (message.source == PortIdentity{}) {
       message.source = {server.state.clock_identity, 1};
     }
-    return client.process_packet(encode_ptp_message(message), counter, counter_send, get_now());
+    return client.process_packet(encode_ptp_message(message), counter, counter_send, get_now(),
+                                 get_now());
   }
 
   PtpActions receive_announce(std::uint16_t id, std::uint8_t clock_class) {
@@ -63,6 +64,15 @@ class UnicastClientTest : public testing::Test {
     return receive_message({.type = kSync, .sequence_id = id, .timestamp = kTai + 1us});
   }
 
+  /// Returns the measurement that the next locked Announce gives. No other message may give one.
+  std::optional<Measurement> confirm_exchange(const PtpActions& last_actions) {
+    EXPECT_TRUE(last_actions.measurements.empty());
+    const std::vector<Measurement> measurements = receive_announce(++announce_id, 6).measurements;
+    EXPECT_LE(measurements.size(), 1U);
+    return measurements.empty() ? std::nullopt : std::optional{measurements.front()};
+  }
+
+  std::uint16_t announce_id = 100;
   UnicastClient client{{}};
   MockPtpServer server;
   SeededNonceSource nonce_source{1};
@@ -73,26 +83,26 @@ class UnicastClientTest : public testing::Test {
 };
 
 TEST_F(UnicastClientTest, FollowUpMayPrecedeItsSyncAndBothTheDelayResponse) {
-  EXPECT_FALSE(
-      receive_message({.type = kFollowUp, .sequence_id = 7, .timestamp = kTai + 2us}).measurement);
+  EXPECT_FALSE(confirm_exchange(
+      receive_message({.type = kFollowUp, .sequence_id = 7, .timestamp = kTai + 2us})));
+  const std::uint64_t sync_counter = counter + 1000;
   // The origin timestamp of a two-step Sync is only an estimate.
-  EXPECT_FALSE(
-      receive_message({.is_two_step = true, .sequence_id = 7, .timestamp = kTai + 1s}).measurement);
-  const std::uint64_t sync_counter = counter;
-  const Measurement measurement = receive_response().measurement.value();
+  EXPECT_FALSE(confirm_exchange(
+      receive_message({.is_two_step = true, .sequence_id = 7, .timestamp = kTai + 1s})));
+  const Measurement measurement = confirm_exchange(receive_response()).value();
   EXPECT_EQ(measurement.counter_send, request_counter);
   EXPECT_EQ(measurement.server_receive, UnixTime{kTai - 37s});
   EXPECT_EQ(measurement.server_transmit, UnixTime{kTai - 37s + 2us});
   EXPECT_EQ(measurement.counter_receive, sync_counter);
-  EXPECT_FALSE(receive_sync(8).measurement);
+  EXPECT_FALSE(confirm_exchange(receive_sync(8)));
 }
 
 TEST_F(UnicastClientTest, FollowUpOfALaterSyncWithTheSameIdCompletesNothing) {
   std::ignore = receive_response();
   std::ignore = receive_message({.is_two_step = true, .sequence_id = 7});
   counter += 1'100'000'000;
-  EXPECT_FALSE(
-      receive_message({.type = kFollowUp, .sequence_id = 7, .timestamp = kTai + 1s}).measurement);
+  EXPECT_FALSE(confirm_exchange(
+      receive_message({.type = kFollowUp, .sequence_id = 7, .timestamp = kTai + 1s})));
 }
 
 // After a restart of the daemon, a server may send one series of Sync messages to each process.
@@ -104,14 +114,57 @@ TEST_F(UnicastClientTest, FollowUpBelongsToTheLatestSyncWithItsId) {
   const std::uint64_t sync_counter = counter;
   const PtpActions actions =
       receive_message({.type = kFollowUp, .sequence_id = 7, .timestamp = kTai + 50ms});
-  EXPECT_EQ(actions.measurement.value().counter_receive, sync_counter);
+  EXPECT_EQ(confirm_exchange(actions).value().counter_receive, sync_counter);
 }
 
-TEST_F(UnicastClientTest, LargerAnnouncedErrorInvalidatesTheExchangesSinceTheLastAnnounce) {
+TEST_F(UnicastClientTest, BesideASecondSeriesATimestampIsDatedByItsOwnMessage) {
+  for (const Duration timestamp : {kTai - 125ms, kTai - 75ms}) {
+    std::ignore = receive_message({.type = kFollowUp, .sequence_id = 6, .timestamp = timestamp});
+  }
   std::ignore = receive_response();
-  EXPECT_TRUE(receive_sync(1).measurement);
-  server.state.clock_accuracy = 0x27;
-  EXPECT_EQ(receive_announce(101, 6).suspect_counter, request_counter);
+  // This Sync's Follow_Up and the other series' Sync are lost.
+  std::ignore = receive_message({.is_two_step = true, .sequence_id = 7});
+  counter += 50'000'000;
+  const PtpActions actions =
+      receive_message({.type = kFollowUp, .sequence_id = 7, .timestamp = kTai + 50ms});
+  const std::uint64_t follow_up_counter = counter;
+  EXPECT_EQ(confirm_exchange(actions).value().counter_receive, follow_up_counter);
+}
+
+TEST_F(UnicastClientTest, ExchangeHasTheLargerErrorOfTheAnnouncesAroundIt) {
+  for (const std::uint8_t accuracy : {std::uint8_t{0x27}, std::uint8_t{0x21}}) {
+    start_request();
+    std::ignore = receive_response();
+    const PtpActions actions = receive_sync(accuracy);
+    server.state.clock_accuracy = accuracy;
+    EXPECT_EQ(confirm_exchange(actions).value().root_distance, 100us);
+  }
+}
+
+TEST_F(UnicastClientTest, AnnounceOfAnotherClockOrAfterTheTimeoutConfirmsNothing) {
+  std::ignore = receive_response();
+  PtpActions actions = receive_sync(1);
+  ++server.state.clock_identity;
+  EXPECT_FALSE(confirm_exchange(actions));
+  start_request();
+  std::ignore = receive_response();
+  actions = receive_sync(2);
+  counter += 3'600'000'000;
+  EXPECT_FALSE(confirm_exchange(actions));
+}
+
+TEST_F(UnicastClientTest, AnnounceThatWaitedInItsSocketIsNoEvidenceOfLock) {
+  const std::uint64_t arrival_counter = counter;
+  counter += 30'000'000'000;
+  const PtpMessage announce{.type = kAnnounce,
+                            .source = {server.state.clock_identity, 1},
+                            .sequence_id = ++announce_id,
+                            .grandmaster = server.state.get_grandmaster()};
+  std::ignore = client.process_packet(encode_ptp_message(announce), arrival_counter, {},
+                                      CounterTime{Duration(arrival_counter)}, get_now());
+  start_request();
+  std::ignore = receive_response();
+  EXPECT_FALSE(confirm_exchange(receive_sync(1)));
 }
 
 TEST_F(UnicastClientTest, LateRepliesToAnEarlierProcessAreNoPortConflict) {
@@ -134,39 +187,54 @@ TEST_F(UnicastClientTest, RejectsMessagesOfAnotherClientServerOrDomain) {
   for (const PtpMessage& message : messages) {
     EXPECT_TRUE(is_drop_reason(receive_message(message).status));
   }
-  EXPECT_FALSE(receive_sync(1).measurement);
-  EXPECT_TRUE(receive_message(response).measurement);
+  EXPECT_FALSE(confirm_exchange(receive_sync(1)));
+  EXPECT_TRUE(confirm_exchange(receive_message(response)));
 }
 
 TEST_F(UnicastClientTest, OvertakenAnnounceDoesNotRestoreTheLock) {
   std::ignore = receive_response();
-  EXPECT_TRUE(receive_sync(1).measurement);
-  EXPECT_EQ(receive_announce(102, 7).suspect_counter, request_counter);
+  std::ignore = receive_sync(1);
+  EXPECT_TRUE(receive_announce(102, 7).measurements.empty());
   EXPECT_EQ(receive_announce(101, 6).status, ReplyStatus::kDuplicate);
   start_request();
   std::ignore = receive_response();
-  EXPECT_FALSE(receive_sync(2).measurement);
   // That request met an unlocked server.
-  std::ignore = receive_announce(103, 6);
-  EXPECT_FALSE(receive_sync(3).measurement);
+  announce_id = 102;
+  EXPECT_FALSE(confirm_exchange(receive_sync(2)));
+  EXPECT_FALSE(confirm_exchange(receive_sync(3)));
+}
+
+// The IDs advance by more than the reorder window, as in a sequence that 1,280 clients share.
+TEST_F(UnicastClientTest, LateCopiesNeitherConfirmNorRestoreTheLock) {
+  std::ignore = receive_announce(1381, 6);
+  std::ignore = receive_response();
+  std::ignore = receive_sync(1);
+  EXPECT_TRUE(receive_announce(100, 6).measurements.empty());
+  std::ignore = receive_announce(2662, 248);
+  std::ignore = receive_announce(60'000, 6);
+  start_request();
+  std::ignore = receive_response();
+  std::ignore = receive_sync(2);
+  EXPECT_TRUE(receive_announce(61'281, 6).measurements.empty());
 }
 
 TEST_F(UnicastClientTest, LockExpiresWithoutAnnounces) {
   counter += 3'600'000'000;
   start_request();
   std::ignore = receive_response();
-  EXPECT_FALSE(receive_sync(1).measurement);
+  const PtpActions actions = receive_sync(1);
   EXPECT_EQ(client.describe_problem(get_now()), "it has sent no recent Announce message");
+  EXPECT_FALSE(confirm_exchange(actions));
 }
 
 TEST_F(UnicastClientTest, RequestThatArrivedTwiceInvalidatesItsTransmitTimestamp) {
   std::ignore = receive_response(kTai, request_counter + 500);
-  EXPECT_EQ(receive_sync(1).measurement.value().counter_send, request_counter + 500);
+  EXPECT_EQ(confirm_exchange(receive_sync(1)).value().counter_send, request_counter + 500);
   EXPECT_FALSE(receive_response().suspect_counter);
   EXPECT_EQ(receive_response(kTai + 1us).suspect_counter, request_counter + 500);
   start_request();
   std::ignore = receive_response(kTai, request_counter + 500);
-  EXPECT_EQ(receive_sync(2).measurement.value().counter_send, request_counter);
+  EXPECT_EQ(confirm_exchange(receive_sync(2)).value().counter_send, request_counter);
 }
 
 TEST_F(UnicastClientTest, AcknowledgesACancellation) {

@@ -75,7 +75,10 @@ void PtpProbe::advance_train() {
 
 void PtpProbe::start_poll() {
   --remaining_request_count_;
-  apply_actions(source_->start_poll(clocks_.read_counter(), read_counter_time(), nonce_source_));
+  const PtpActions actions =
+      source_->start_poll(clocks_.read_counter(), read_counter_time(), nonce_source_);
+  request_trains_.resize(source_->get_request_count() + 1, train_count_);
+  apply_actions(actions);
 }
 
 void PtpProbe::receive_packet() {
@@ -84,8 +87,9 @@ void PtpProbe::receive_packet() {
   if (!reply) {
     return;
   }
-  const PtpActions actions = source_->process_packet(reply->bytes, reply->counter_receive,
-                                                     reply->counter_send, read_counter_time());
+  const PtpActions actions =
+      source_->process_packet(reply->bytes, reply->counter_receive, reply->counter_send,
+                              CounterTime{Duration(reply->counter_receive)}, read_counter_time());
   apply_actions(actions);
   if (actions.request_index && remaining_request_count_ > 0) {
     start_poll();
@@ -96,19 +100,20 @@ void PtpProbe::apply_actions(const PtpActions& actions) {
   for (const Bytes& message : actions.messages) {
     transport_->send_request(message);
   }
-  const std::optional<Measurement> measurement =
+  const std::vector<Measurement> measurements =
       actions.clock_request
-          ? source_->process_reading(clock_->read_clock(*actions.clock_request)).measurement
-          : actions.measurement;
+          ? source_->process_reading(clock_->read_clock(*actions.clock_request)).measurements
+          : actions.measurements;
   if (actions.suspect_counter) {
     std::erase_if(output_.exchanges, [&](const Exchange& exchange) {
       return exchange.server_index == server_index_ &&
              exchange.counter_send >= CounterTime{Duration(*actions.suspect_counter)};
     });
   }
-  if (measurement) {
-    output_.exchanges.push_back({make_survey_exchange(server_index_, *measurement), train_count_,
-                                 train_count_ % kTrainSeriesCount});
+  for (const Measurement& measurement : measurements) {
+    const std::uint32_t train_index = request_trains_[measurement.request_index];
+    output_.exchanges.push_back({make_survey_exchange(server_index_, measurement), train_index,
+                                 train_index % kTrainSeriesCount});
   }
 }
 

@@ -39,6 +39,8 @@ class PtpProbe {
   SecureNonceSource nonce_source_;
   CounterTime next_train_time_;
   std::uint32_t train_count_ = 0;
+  /// By request index, because an exchange arrives only with the next Announce.
+  std::vector<std::uint32_t> request_trains_;
   int remaining_request_count_ = 0;
 };
 
