@@ -112,7 +112,7 @@ class Daemon final : private HostActions {
   /// Set by a jump before the start, until the first check of the runtime files.
   bool has_startup_jump_ = false;
   PageWriter page_writer_;
-  RecordFile page_settings_{config_.runtime_directory / "settings"};
+  RecordFile page_settings_{config_.runtime_directory / kSettingsFileName};
   RecordFile distrust_file_{config_.runtime_directory / "distrust"};
   bool needs_runtime_link_ = needs_runtime_link(config_.runtime_directory);
   SecureNonceSource nonce_source_;

@@ -20,6 +20,10 @@ Result<> Daemon::check_runtime_files() {
   }
   next_file_check_time_ = steady_clock::now() + kFileCheckInterval;
   storage_.retry_load();
+  if (page_.ownership && page_.vmclock.retry_device(page_.counter.read_ticks())) {
+    status_.freeze_detection = page_.get_freeze_detection();
+    log_.write_line(LogLevel::kInfo, "vmclock: the device has appeared, and is now used");
+  }
   errno = 0;
   const Result<> result = restore_runtime_files();
   // ENOENT means that the directory was deleted again meanwhile.

@@ -16,7 +16,10 @@
 #include "client/time_namespace.h"
 #include "curlew/clock.h"
 #include "daemon/counter_file.h"
+#include "daemon/record_file.h"
+#include "daemon/settings_conversion.h"
 #include "host/counter_identification.h"
+#include "host/host.h"
 #include "platform/directory_lock.h"
 #include "platform/machine.h"
 
@@ -110,6 +113,37 @@ Result<> check_renamed_pages(const DaemonConfig& config) {
   return {};
 }
 
+/// Returns find_max_counter_before_jump() since the last sample of the previous daemon.
+std::optional<CounterTicks> find_inherited_jump(const CounterSource& counter,
+                                                const CounterDescription& description,
+                                                const std::filesystem::path& runtime_directory) {
+  const auto previous = CounterFile(runtime_directory, description).read_sample();
+  const CounterScale scale(description.ticks_per_second);
+  return previous ? find_max_counter_before_jump(*previous,
+                                                 read_counter_sample(counter, scale).sample, scale)
+                  : std::nullopt;
+}
+
+/// Gives the page of other settings its deadline before any wait for the state directory. After a
+/// fault of the counter, the Daemon needs the page as it is.
+void limit_outdated_answers(PublishedPage& page, const DaemonConfig& config) {
+  const std::filesystem::path& directory = config.runtime_directory;
+  HostSettings settings = convert_to_host_settings(config, page.get_freeze_detection());
+  settings.settings_record = RecordFile(directory / kSettingsFileName).get_record();
+  for (std::size_t index = 0; index < settings.servers.size(); ++index) {
+    settings.servers[index].lookup = config.servers[index].make_identity().lookup;
+  }
+  if (page.get_page().counter_key != page.counter.get_key() || !Host::has_outdated_page(settings) ||
+      is_counter_before(page.counter.read_ticks(), page.get_page().publish_counter) ||
+      find_inherited_jump(page.counter, page.description, directory)) {
+    return;
+  }
+  PageWriter(page.get_page(), page.description, [&page] { return page.counter.read_ticks(); })
+      .shorten_segment(
+          page.counter.read_ticks() +
+          CounterScale(page.description.ticks_per_second).to_ticks(kWithdrawalTimeout));
+}
+
 /// Only the page's own counter tells how far it has run, so this precedes a change of counter.
 /// Returns nullptr unless the page is known to be defined on that counter.
 std::unique_ptr<EndedPage> end_answers(ClockPage& page,
@@ -121,13 +155,8 @@ std::unique_ptr<EndedPage> end_answers(ClockPage& page,
   }
   const CounterDescription description = counter->measure_description();
   const auto read_ticks = [&counter] { return counter->read_ticks(); };
-  std::optional<CounterTicks> max_counter;
-  if (const auto previous = CounterFile(runtime_directory, description).read_sample()) {
-    const CounterScale scale(description.ticks_per_second);
-    max_counter =
-        find_max_counter_before_jump(*previous, read_counter_sample(*counter, scale).sample, scale);
-  }
-  PageWriter writer(page, description, read_ticks, max_counter);
+  PageWriter writer(page, description, read_ticks,
+                    find_inherited_jump(*counter, description, runtime_directory));
   writer.publish_unsynchronized();
   return std::make_unique<EndedPage>(
       EndedPage{page, description, writer.take_stalled_commit(),
@@ -235,6 +264,7 @@ Result<PublishedPage> open_published_page(const DaemonConfig& config) {
   }
   page.vmclock.attach_page(page.get_page(), page.get_page().counter_key == page.counter.get_key(),
                            page.counter.read_ticks());
+  limit_outdated_answers(page, config);
   return page;
 }
 

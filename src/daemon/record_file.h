@@ -1,11 +1,14 @@
 #pragma once
 
 #include <filesystem>
+#include <string_view>
 #include <system_error>
 
 #include "common/byte_stream.h"
 
 namespace curlew {
+
+inline constexpr std::string_view kSettingsFileName = "settings";
 
 /// Keeps a record of HostActions beside the clock page, where it outlasts the process.
 class RecordFile {

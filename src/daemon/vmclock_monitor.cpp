@@ -46,18 +46,35 @@ void VmClockMonitor::attach_page(ClockPage& page, bool is_same_counter, CounterT
   }
 }
 
-void VmClockMonitor::reset_record(CounterTicks now) {
-  ClockPage& page = *page_;
-  SharedMemory::store(page.writer_state, page.writer_state & ~kVmClockFlag);
-  if (has_device()) {
-    for (std::size_t index = 0; index < record_->device_path.size(); ++index) {
-      SharedMemory::store(record_->device_path[index], index < path_.size() ? path_[index] : '\0');
-    }
-    SharedMemory::store(record_->disruption_marker, SharedMemory::load(*marker_));
-    SharedMemory::store(record_->verified_counter, now);
-    // Without a writer's ID or the exit flag, readers would take the page for a copy.
-    SharedMemory::store(page.writer_state, kVmClockFlag | kWriterExitedFlag);
+bool VmClockMonitor::retry_device(CounterTicks now) {
+  if (has_device() || has_inherited_disruption_) {
+    return false;
   }
+  marker_ = map_disruption_marker(path_);
+  if (!has_device()) {
+    return false;
+  }
+  warning_.clear();
+  write_record(now);
+  SharedMemory::store(page_->writer_state, page_->writer_state | kVmClockFlag);
+  return true;
+}
+
+void VmClockMonitor::reset_record(CounterTicks now) {
+  SharedMemory::store(page_->writer_state, page_->writer_state & ~kVmClockFlag);
+  if (has_device()) {
+    write_record(now);
+    // Without a writer's ID or the exit flag, readers would take the page for a copy.
+    SharedMemory::store(page_->writer_state, kVmClockFlag | kWriterExitedFlag);
+  }
+}
+
+void VmClockMonitor::write_record(CounterTicks now) {
+  for (std::size_t index = 0; index < record_->device_path.size(); ++index) {
+    SharedMemory::store(record_->device_path[index], index < path_.size() ? path_[index] : '\0');
+  }
+  SharedMemory::store(record_->disruption_marker, SharedMemory::load(*marker_));
+  SharedMemory::store(record_->verified_counter, now);
 }
 
 }  // namespace curlew

@@ -27,6 +27,10 @@ class VmClockMonitor {
   /// last check, also of another device. That call must precede the claim of the page.
   void attach_page(ClockPage& page, bool is_same_counter, CounterTicks now);
 
+  /// Starts to use the default device if it has become available, as after a late driver or udev
+  /// rule. Returns whether it has. The page must have its writer.
+  bool retry_device(CounterTicks now);
+
   /// If the marker has changed, calls `end_answers` with the first counter value that may follow
   /// the disruption, and then lets readers accept the new marker. `now` is a counter value just
   /// read.
@@ -53,6 +57,7 @@ class VmClockMonitor {
   static constexpr CounterTicks kCheckTicks = 16;
 
   void reset_record(CounterTicks now);
+  void write_record(CounterTicks now);
 
   std::string path_;
   DisruptionMarker marker_;

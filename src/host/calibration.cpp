@@ -36,6 +36,11 @@ void visit_tagged_fields(MaybeConst<RouteFloors> auto& route_floors, auto&& visi
   visitor(2, route_floors.quiet_margin);
 }
 
+void visit_tagged_fields(MaybeConst<StateEpochs> auto& epochs, auto&& visitor) {
+  visitor(1, epochs.bound);
+  visitor(2, epochs.rate);
+}
+
 void visit_tagged_fields(MaybeConst<SavedServer> auto& server, auto&& visitor) {
   auto& identity = server.identity;
   visitor(1, identity.name);
@@ -69,6 +74,7 @@ void visit_tagged_fields(MaybeConst<Calibration> auto& calibration, auto&& visit
   visitor(5, calibration.envelope);
   visitor(6, calibration.disputed_jump);
   visitor(7, calibration.route_floors);
+  visitor(8, calibration.epochs);
 }
 
 namespace {

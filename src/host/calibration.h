@@ -56,6 +56,15 @@ struct TimeAnchor {
   bool operator==(const TimeAnchor&) const = default;
 };
 
+/// Each field changes whenever an event makes that part of all earlier saves invalid. The values
+/// are counter ticks, which only have to differ.
+struct StateEpochs {
+  std::uint64_t bound = 0;
+  std::uint64_t rate = 0;
+
+  bool operator==(const StateEpochs&) const = default;
+};
+
 struct SavedServer {
   ServerIdentity identity;
   MinDelays min_delays;
@@ -105,6 +114,8 @@ struct Calibration {
   bool has_accurate_system_clock = false;
   /// The sum of the forward jumps that the host has followed and some server may not have made.
   Duration disputed_jump{};
+  /// Unset before release 0.7.0.
+  std::optional<StateEpochs> epochs;
   /// Output of Estimator::save_state().
   Bytes estimator_state;
   /// Of the file that was read. The encoder always writes kCalibrationVersion.

@@ -59,6 +59,9 @@ std::string describe_rejected_state(const LoadedCalibrations& calibrations, cons
   if (plan.calibration == nullptr) {
     return "the calibration is from another machine";
   }
+  if (plan.get_saved_epochs().rate != plan.epochs.rate) {
+    return "the calibration is from before a disruption of the counter";
+  }
   return plan.is_same_oscillator ? "the estimator rejected the calibration's state"
                                  : "the calibration is for another counter source or frequency";
 }
@@ -111,7 +114,10 @@ void Host::State::review_sources(CounterTime now) {
 Host::Host(const HostSettings& settings, const LoadedCalibrations& calibrations,
            PageWriter& page_writer, NonceSource& nonce_source, HostActions& actions,
            CounterTicks now) {
-  const ResumePlan plan = make_resume_plan(settings.counter_identity, calibrations, now);
+  const Calibration distrust_record = read_distrust_record(settings);
+  ResumePlan plan = make_resume_plan(settings.counter_identity, calibrations, now);
+  plan.epochs = distrust_record.epochs.value_or(
+      plan.calibration != nullptr ? plan.get_saved_epochs() : StateEpochs{});
   state_ = std::make_unique<State>(settings, plan, page_writer, nonce_source, actions, now);
   state_->apply_identities();
 
@@ -139,7 +145,6 @@ Host::Host(const HostSettings& settings, const LoadedCalibrations& calibrations,
                                 ? read_settings_record(*settings.settings_record)
                                 : saved.value_or(state_->get_assumptions()),
                             state_->saved_state_indexes);
-  const Calibration distrust_record = read_distrust_record(settings);
   state_->timekeeper.restore_leap_cancellation(distrust_record.leap_state);
   if (distrust_record.is_contradicted ||
       (plan.calibration != nullptr && plan.calibration->is_contradicted)) {
@@ -148,6 +153,21 @@ Host::Host(const HostSettings& settings, const LoadedCalibrations& calibrations,
 }
 
 Host::~Host() = default;
+
+bool Host::has_outdated_page(const HostSettings& host_settings) {
+  const std::optional<BoundAssumptions> record =
+      read_settings_record(host_settings.settings_record.value_or(Bytes{}));
+  if (!record) {
+    return false;
+  }
+  const HostSettings settings = State::complete_settings(host_settings);
+  ServerIdentities identities = restore_identities(settings, {});
+  std::ignore = identities.assign_servers(settings.make_identities(), settings.tolerated_liars);
+  ServerSet servers(settings, record->servers);
+  servers.set_identities(identities.get_servers());
+  const BoundAssumptions current = State::make_assumptions(settings, servers, identities);
+  return !record->has_same_settings(current) || !record->has_same_machines(current);
+}
 
 CounterTicks Host::get_next_timer() const {
   const Timekeeper& timekeeper = state_->timekeeper;
@@ -179,6 +199,7 @@ void Host::handle_timer(CounterTicks now) {
 void Host::handle_counter_discontinuity(Duration suspended_duration, CounterTicks now,
                                         Duration idle_duration) {
   state_->handle_counter_discontinuity(suspended_duration, now, idle_duration);
+  state_->observe_timekeeper();
 }
 
 void Host::end_estimate_since(CounterTicks begin_counter) {
@@ -192,6 +213,7 @@ void Host::handle_counter_disruption(CounterTicks begin_counter, CounterTicks no
                              "VMClock reported a disruption of the counter");
   state_->handle_counter_discontinuity(Duration::zero(), now, idle_duration);
   state_->timekeeper.handle_counter_disruption(state_->settings, begin_counter);
+  state_->observe_timekeeper();
 }
 
 bool Host::accept_time_jump(const std::string& operator_name, CounterTicks now) {

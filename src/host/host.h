@@ -58,6 +58,10 @@ class Host {
        PageWriter& page_writer, NonceSource& nonce_source, HostActions& actions, CounterTicks now);
   ~Host();
 
+  /// Returns whether `settings.settings_record` is intact and has other settings. A driver that
+  /// must wait for the calibration gives the page its deadline first.
+  [[nodiscard]] static bool has_outdated_page(const HostSettings& settings);
+
   /// Returns when handle_timer() is next due, possibly in the past. Any event may change it.
   [[nodiscard]] CounterTicks get_next_timer() const;
 

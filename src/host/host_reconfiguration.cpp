@@ -1,7 +1,6 @@
 // The members of Host that apply changes of the settings and of the servers' identities.
 
 #include <algorithm>
-#include <iterator>
 #include <utility>
 
 #include "estimator/bound/bound_window.h"
@@ -20,12 +19,9 @@ HostSettings Host::State::complete_settings(HostSettings host_settings) {
 }
 
 StateIndexes Host::State::assign_servers(const std::vector<SavedServer>& previous_servers) {
-  std::vector<ServerIdentity> configured_servers;
-  std::ranges::transform(settings.servers, std::back_inserter(configured_servers),
-                         &ServerSettings::make_identity);
   return remove_invalid_states(
       previous_servers,
-      identities.assign_servers(std::move(configured_servers), settings.tolerated_liars));
+      identities.assign_servers(settings.make_identities(), settings.tolerated_liars));
 }
 
 StateIndexes Host::State::remove_invalid_states(const std::vector<SavedServer>& previous_servers,
@@ -41,7 +37,9 @@ StateIndexes Host::State::remove_invalid_states(const std::vector<SavedServer>& 
   return state_indexes;
 }
 
-BoundAssumptions Host::State::get_assumptions() const {
+BoundAssumptions Host::State::make_assumptions(const HostSettings& settings,
+                                               const ServerSet& servers,
+                                               const ServerIdentities& identities) {
   return {servers.save_servers(identities.get_servers()), identities.get_votes().liar_count,
           settings.envelope, settings.route_floors};
 }

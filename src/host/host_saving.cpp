@@ -11,6 +11,7 @@ void Host::State::record_distrust() {
   is_contradiction_recorded = timekeeper.is_contradicted();
   Calibration record;
   record.servers = servers.save_servers(identities.get_servers());
+  record.epochs = recorded_epochs = timekeeper.get_epochs();
   record.leap_state = timekeeper.get_leap_state();
   record.is_contradicted = timekeeper.is_contradicted();
   Bytes bytes;

@@ -69,6 +69,9 @@ inline constexpr int kDefaultFastPollCount = 8;
 /// A relay's bound is a part of each client's, so it polls quickly even when that bound is narrow.
 inline constexpr Duration kRelayPollInterval = std::chrono::milliseconds{125};
 
+/// Answers that rest on earlier settings end this long after a change.
+inline constexpr Duration kWithdrawalTimeout = std::chrono::milliseconds{1500};
+
 struct HostSettings {
   /// From 1 to kMaxServerCount entries.
   std::vector<ServerSettings> servers;
@@ -102,6 +105,12 @@ struct HostSettings {
   /// The last argument of HostActions::write_distrust_record(). Other bytes are ignored.
   Bytes distrust_record;
   EstimatorFactory estimator_factory = make_feed_forward_estimator;
+
+  [[nodiscard]] std::vector<ServerIdentity> make_identities() const {
+    std::vector<ServerIdentity> identities(servers.size());
+    std::ranges::transform(servers, identities.begin(), &ServerSettings::make_identity);
+    return identities;
+  }
 
   /// Returns the most requests to one server in a poll interval.
   [[nodiscard]] int get_max_request_count() const {

@@ -48,6 +48,9 @@ struct Host::State {
       }
       record_distrust();
     }
+    if (timekeeper.get_epochs() != recorded_epochs) [[unlikely]] {
+      record_distrust();
+    }
   }
 
   // Defined in host.cpp.
@@ -87,7 +90,12 @@ struct Host::State {
   /// Returns `state_indexes` without the results of find_invalidated_servers().
   StateIndexes remove_invalid_states(const std::vector<SavedServer>& previous_servers,
                                      StateIndexes state_indexes);
-  [[nodiscard]] BoundAssumptions get_assumptions() const;
+  [[nodiscard]] static BoundAssumptions make_assumptions(const HostSettings& settings,
+                                                         const ServerSet& servers,
+                                                         const ServerIdentities& identities);
+  [[nodiscard]] BoundAssumptions get_assumptions() const {
+    return make_assumptions(settings, servers, identities);
+  }
   /// Calls `change`, which changes `identities` and returns StateIndexes.
   void change_identity(const auto& change);
   void expire_destinations(CounterTime now);
@@ -139,6 +147,8 @@ struct Host::State {
   std::optional<CounterTime> last_save_end;
   /// Unset until the first distrust record is written.
   std::optional<bool> is_contradiction_recorded;
+  /// Of the last distrust record.
+  StateEpochs recorded_epochs;
   /// The last argument of HostActions::write_settings_record().
   Bytes settings_record;
   /// Whether the latest save moved the ceiling too far for the previous generation to replace it.

@@ -190,6 +190,8 @@ void JumpGuard::accept_backward_jump(const TimeAnchor& estimate) {
   inherited_ceiling_ = {};
   unextended_ceiling_.reset();
   record_answer(estimate);
+  // The next save lowers the file's ceiling, and the page's limit must fall before that.
+  durable_ceiling_ = std::min(durable_ceiling_, ceiling_);
   inherited_ceiling_ = std::max(estimate.time - kCeilingLead, UnixTime{});
 }
 

@@ -18,9 +18,16 @@ struct ResumePlan {
   bool is_same_oscillator = false;
   /// Whether its counter values are still valid.
   bool is_same_counter_run = false;
+  /// Those of the previous process, which may be later than the calibration's.
+  StateEpochs epochs;
   /// The frequency that defines the estimator's nominal nanosecond. A measured nominal frequency
   /// varies between starts, so this is the saved one whenever the saved state applies.
   std::uint64_t ticks_per_second = 0;
+
+  /// Requires a calibration.
+  [[nodiscard]] StateEpochs get_saved_epochs() const {
+    return calibration->epochs.value_or(StateEpochs{});
+  }
 };
 
 /// The result points into `calibrations`.

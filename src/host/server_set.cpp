@@ -273,7 +273,8 @@ std::vector<SavedServer> ServerSet::save_servers(std::span<const ServerIdentity>
 
 void ServerSet::restore_disproof(ServerState& server) const {
   for (const SavedServer& saved : saved_servers_) {
-    if (server.declaration_state == DeclarationState::kTrusted &&
+    if (server.declaration_state != DeclarationState::kDisproved &&
+        saved.declaration_state != DeclarationState::kTrusted &&
         has_same_declaration(saved, server)) {
       server.declaration_state = saved.declaration_state;
     }

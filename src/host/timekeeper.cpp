@@ -50,6 +50,7 @@ Timekeeper::Timekeeper(const HostSettings& settings, const ResumePlan& plan, Vot
       exchange_deadline_(now_ + kCommitWait),
       timer_deadline_(exchange_deadline_),
       observer_(observer),
+      epochs_(plan.epochs),
       votes_(std::move(votes)),
       alarms_(alarms),
       publisher_(page_writer, observer, scale_, settings.counter_identity.nominal_ticks_per_second),
@@ -58,7 +59,8 @@ Timekeeper::Timekeeper(const HostSettings& settings, const ResumePlan& plan, Vot
                     plan.calibration != nullptr ? plan.calibration->leap_state : LeapState{}) {
   set_relay(settings.is_relay);
   create_estimator(settings);
-  if (plan.calibration != nullptr && plan.is_same_oscillator) {
+  if (plan.calibration != nullptr && plan.is_same_oscillator &&
+      plan.get_saved_epochs().rate == epochs_.rate) {
     has_restored_estimator_ = restore_estimator(*estimator_, plan, state_indexes, now_);
   }
   if (const std::optional<Rate> rate = estimator_->get_diagnostics(now_).local_rate;
@@ -69,7 +71,9 @@ Timekeeper::Timekeeper(const HostSettings& settings, const ResumePlan& plan, Vot
       get_served_period(publisher_.get_segment(), leap_tracker_.get_state().offset);
   if (!has_restored_estimator_ || !plan.is_same_counter_run) {
     leap_tracker_.forget_month_end();
-  } else if (is_saved_bound_superseded(plan.calibration->saved_counter)) {
+  } else if (plan.get_saved_epochs().bound != epochs_.bound ||
+             is_saved_bound_superseded(plan.calibration->saved_counter)) {
+    invalidate_saved_bound();
     discard_bound();
   } else {
     has_restored_bound_ = has_bound();
@@ -79,6 +83,10 @@ Timekeeper::Timekeeper(const HostSettings& settings, const ResumePlan& plan, Vot
     }
   }
 
+  // The lost page may have shown an interruption, and this process may not have read every save.
+  if (publisher_.is_page_new()) {
+    invalidate_saved_bound();
+  }
   has_inherited_segment_ = publisher_.get_segment().span_ticks != 0;
   // An unsynchronized segment has no flags.
   if (has_restored_bound_ && !has_inherited_segment_) {
@@ -138,6 +146,7 @@ void Timekeeper::handle_counter_discontinuity(Duration suspended_duration, Count
     publisher_.end_counter_run(last_ticks + scale_.to_ticks(idle_duration));
   }
   withhold_time(ServiceLimit::kCommitWait);
+  invalidate_saved_bound();
   estimator_->handle_counter_discontinuity();
   declaration_monitor_.forget_proved_bound();
   declaration_review_counter_ = {};
@@ -159,6 +168,7 @@ void Timekeeper::update_calibration(Calibration& calibration) {
   // Finds a contradiction from which the estimator recovered within one update.
   check_contradictions(diagnostics);
   calibration.saved_counter = now_;
+  calibration.epochs = epochs_;
   calibration.rate = calibration.estimator_rate = std::nullopt;
   // The decoder rejects a rate that is not finite, and the ceiling would be lost with it.
   if (diagnostics.local_rate &&
@@ -192,6 +202,7 @@ void Timekeeper::check_contradictions(const EstimatorDiagnostics& diagnostics) {
 
 void Timekeeper::handle_contradiction() {
   is_contradicted_ = true;
+  invalidate_saved_bound();
   declaration_monitor_.handle_contradiction(now_);
   declaration_review_counter_ = now_ + kDeclarationReviewInterval;
   alarms_.raise_alarm(AlarmKind::kContradiction, get_description(ServiceLimit::kContradiction));

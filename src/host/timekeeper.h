@@ -77,7 +77,7 @@ class Timekeeper {
   void reconfigure(const HostSettings& settings, const VoteTable& votes,
                    const StateIndexes& state_indexes);
 
-  /// The page's answers end at the next estimate, or after the update timeout. The page itself has
+  /// The page's answers end at the next estimate, or after kWithdrawalTimeout. The page itself has
   /// that deadline, so it also holds if the process dies.
   void start_withdrawal();
   /// Undoes the effect of the server's exchanges from `counter` on, or else ends the answers that
@@ -152,6 +152,7 @@ class Timekeeper {
   [[nodiscard]] const CounterScale& get_scale() const { return scale_; }
   [[nodiscard]] CounterTime get_counter_time() const { return now_; }
   [[nodiscard]] CounterTicks get_counter_ticks() const { return now_ticks_; }
+  [[nodiscard]] const StateEpochs& get_epochs() const { return epochs_; }
   [[nodiscard]] bool has_restored_estimator() const { return has_restored_estimator_; }
   [[nodiscard]] const std::optional<Rate>& get_first_published_rate() const {
     return first_published_rate_;
@@ -198,6 +199,8 @@ class Timekeeper {
   void handle_missing_estimate();
   void publish_estimate(const Estimate& estimate);
   void discard_bound();
+  /// Keeps a later process from restoring the bound of any save so far.
+  void invalidate_saved_bound() { epochs_.bound = now_ticks_; }
   void withhold_time(ServiceLimit limit);
   void schedule_update(Duration delay);
   void schedule_update_before_expiry(Duration max_interval);
@@ -262,6 +265,7 @@ class Timekeeper {
     CounterTime fresh_until;
   };
   std::optional<UnattendedPage> unattended_page_;
+  StateEpochs epochs_;
   bool has_restored_estimator_ = false;
   /// A restored estimator may have only a rate.
   bool has_restored_bound_ = false;

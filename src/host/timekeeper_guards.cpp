@@ -13,9 +13,15 @@ void Timekeeper::restore_unattended_page() {
         return candidate.span_ticks != 0 || !has_estimate(candidate);
       });
       segment != nullptr && segment->span_ticks != 0) {
+    // A deadline that was set after an unnoticed jump does not limit what was served before it.
+    const Segment* original = publisher_.find_newest_segment([segment](const Segment& candidate) {
+      return candidate.start_counter == segment->start_counter &&
+             candidate.span_ticks > segment->span_ticks;
+    });
     const std::optional<Estimate> estimate =
         has_restored_bound_ ? estimator_->update_estimate(now_) : std::nullopt;
-    unattended_page_ = {*segment, estimate ? estimate->bound.fresh_until : CounterTime::min()};
+    unattended_page_ = {original != nullptr ? *original : *segment,
+                        estimate ? estimate->bound.fresh_until : CounterTime::min()};
   }
 }
 
@@ -107,6 +113,7 @@ void Timekeeper::handle_counter_disruption(const HostSettings& settings,
                                            CounterTicks begin_counter) {
   publisher_.end_estimate_since(begin_counter);
   jump_guard_.permit_disruption();
+  epochs_.rate = now_ticks_;
   // Another machine's oscillator can differ by 100 ppm, so nothing that was learned applies.
   check_contradictions(estimator_->get_diagnostics(now_));
   earlier_contradiction_count_ += std::exchange(contradiction_count_, 0);

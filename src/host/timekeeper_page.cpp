@@ -51,6 +51,7 @@ void Timekeeper::update_page() {
   // This precedes the guards, because a bound that they withhold also crosses month ends.
   if (!leap_tracker_.update_state(*estimate, now_)) {
     // The host's own bound would side with the servers that ignore a leap second.
+    invalidate_saved_bound();
     estimator_->handle_counter_discontinuity();
     declaration_monitor_.forget_proved_bound();
     withhold_time(ServiceLimit::kLeapSecond);

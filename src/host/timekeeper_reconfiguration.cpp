@@ -57,6 +57,7 @@ void Timekeeper::reconfigure(const HostSettings& settings, const VoteTable& vote
 void Timekeeper::retract_exchanges(std::size_t server_index, CounterTime counter) {
   declaration_monitor_.forget_proved_bound();
   observer_.handle_withdrawal();
+  invalidate_saved_bound();
   estimator_->retract_exchanges(server_index, counter);
   if (has_bound()) {
     update_page();
@@ -87,7 +88,7 @@ void Timekeeper::start_withdrawal() {
   observer_.handle_withdrawal();
   has_inherited_segment_ = publisher_.get_segment().span_ticks != 0;
   withdrawal_deadline_ =
-      std::min(withdrawal_deadline_.value_or(CounterTime::max()), now_ + kUpdateTimeout);
+      std::min(withdrawal_deadline_.value_or(CounterTime::max()), now_ + kWithdrawalTimeout);
   publisher_.shorten_segment(
       now_ticks_ + scale_.to_ticks(std::max(*withdrawal_deadline_ - now_, Duration::zero())));
   // The replacement must precede that end, even if no server replies.

@@ -110,7 +110,7 @@ TEST(ConfigurationKeysTest, EachKeyOfTheParserHasACase) {
 class SettingsChangeTest : public PtpFixture, public testing::WithParamInterface<KeyCase> {
  protected:
   /// The deadline for the old answers, and one probe.
-  static constexpr Duration kWithdrawalTimeout = 1520ms;
+  static constexpr Duration kDeadline = 1520ms;
 
   void convert_config(const DaemonConfig& config) {
     HostSettings converted = convert_to_host_settings(config, FreezeDetection::kBareMetal);
@@ -162,6 +162,7 @@ class SettingsChangeTest : public PtpFixture, public testing::WithParamInterface
   void apply_config(const DaemonConfig& config, ChangeMethod method) {
     using enum ChangeMethod;
     convert_config(config);
+    EXPECT_EQ(Host::has_outdated_page(settings), GetParam().effect != KeyEffect::kNone);
     if (method != kRestart && method != kRestartWithoutCalibration) {
       host->reconfigure(settings, read_counter());
     }
@@ -179,7 +180,7 @@ class SettingsChangeTest : public PtpFixture, public testing::WithParamInterface
   /// Returns the bound of a host that keeps `config` through the silence.
   std::uint64_t measure_bound_ns(const DaemonConfig& config) {
     synchronize_with(config);
-    run_for(kWithdrawalTimeout);
+    run_for(kDeadline);
     return read_clock().get_bound_ns();
   }
 
@@ -199,7 +200,7 @@ class SettingsChangeTest : public PtpFixture, public testing::WithParamInterface
         std::max(measure_bound_ns(*previous), measure_bound_ns(*next));
     synchronize_with(*previous);
     apply_config(*next, method);
-    run_for(kWithdrawalTimeout);
+    run_for(kDeadline);
 
     const KeyEffect effect = GetParam().effect;
     const bool is_replayed = method != kKillAfterReload && method != kRestartWithoutCalibration &&

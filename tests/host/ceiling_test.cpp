@@ -175,6 +175,22 @@ TEST_F(JumpInvariantTest, DurableCeilingAlsoEndsTheSegmentOfADaemonWithoutIt) {
   }
 }
 
+TEST_F(JumpInvariantTest, DurableCeilingFallsWithAConsentToABackwardJump) {
+  settings.guards.requires_durable_ceiling = true;
+  restart_host();
+  run_for(10s);
+  expected_error.reset();
+  set_server_errors(6, -500s);
+  run_for(20s);
+  last_served_time_ns = 0;
+  ASSERT_TRUE(host->accept_time_jump("operator", read_counter()));
+  run_for(1ms);
+  ASSERT_TRUE(read_clock().has_time());
+  kill_host();
+  run_for(30s);
+  EXPECT_FALSE(read_clock().has_time());
+}
+
 TEST_F(JumpInvariantTest, DurableCeilingCostsAnswersOnlyWhileSavesFail) {
   settings.guards.requires_durable_ceiling = true;
   reboot_machine(1h);

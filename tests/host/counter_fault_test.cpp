@@ -120,6 +120,33 @@ TEST_F(CounterFaultTest, MigrationDiscardsTheRate) {
   EXPECT_FALSE(was_alarm_raised(AlarmKind::kContradiction));
 }
 
+// The first exchanges of an acquisition push the interruption out of the page's ring.
+TEST_F(CounterFaultTest, RestartRestoresNoBoundFromBeforeAnInterruption) {
+  for (const bool is_reported : {true, false}) {
+    set_one_way_delay(400us);
+    disk.set_fault_mode(std::nullopt);
+    reboot_machine(1min);
+    synchronize_host();
+    disk.set_fault_mode(sim::DiskFaultMode::kFull);
+    expected_error.reset();
+    if (is_reported) {
+      change_rate(25'000);
+      report_freeze(350us);
+    } else {
+      freeze_machine(1100us);
+    }
+    run_for(is_reported ? 15s : 30s);
+    expected_error = 0s;
+    kill_host();
+    stop_servers(6);
+    start_host();
+    EXPECT_FALSE(get_status().bound_terms);
+    EXPECT_EQ(host->get_progress().loaded_calibration.has_value(), !is_reported);
+    run_for(10s);
+    servers.assign(6, {});
+  }
+}
+
 TEST_F(CounterFaultTest, ShortFreezeIsDetectedSoonOnQueuedPaths) {
   set_one_way_delay(200us);
   for (TestServer& server : servers) {

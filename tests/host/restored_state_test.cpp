@@ -30,6 +30,8 @@ class RestoredStateTest : public HostFixture {
     synchronize_host();
     kill_host();
     disk.restore_image({{"calibration", bytes}});
+    // The daemon of such a calibration wrote no epochs into this record.
+    settings.distrust_record.clear();
     stop_servers(6);
     start_host();
     run_for(11s);
@@ -109,6 +111,19 @@ TEST_F(RestoredStateTest, DisproofByAFirstExchangeDropsAnInheritedInterval) {
   run_for(5s);
   ASSERT_EQ(get_status().servers[0].declaration_state, DeclarationState::kDisproved);
   EXPECT_FALSE(read_clock().has_time());
+}
+
+TEST_F(RestoredStateTest, DisproofInTheDistrustRecordOverridesASavedSuspicion) {
+  settings.servers[0].min_delays = {150us, 150us};
+  synchronize_host();
+  ASSERT_EQ(get_status().servers[0].declaration_state, DeclarationState::kDisproved);
+  Calibration calibration = CalibrationStore(disk).load_calibrations().generations.at(0);
+  calibration.servers[0].declaration_state = DeclarationState::kSuspect;
+  Bytes bytes;
+  encode_calibration(calibration, bytes);
+  disk.restore_image({{"calibration", bytes}});
+  restart_host();
+  EXPECT_EQ(get_status().servers[0].declaration_state, DeclarationState::kDisproved);
 }
 
 void expect_complete_estimator_state(const std::string& fixture_name) {

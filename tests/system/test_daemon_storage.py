@@ -8,6 +8,7 @@ import subprocess
 from collections.abc import Iterator
 from pathlib import Path
 
+import curlew
 import pytest
 from curlew_daemon import Host, clear_fault, start_local_servers
 from programs import start_program, wait_until
@@ -59,6 +60,23 @@ def test_disk_faults_raise_alarms_and_stop_neither_time_nor_shutdown(
         with host.start_daemon() as daemon:
             assert host.wait_for_status(process_id=daemon.pid)["loaded_calibration"] == saved
             host.wait_for_quorum()
+
+
+def test_stalled_load_does_not_prolong_the_answers_of_other_settings(
+    tmp_path: Path, addresses: list[str]
+) -> None:
+    host = Host(tmp_path, addresses, fault_path=tmp_path / "fault")
+    with host.start_daemon() as daemon:
+        host.wait_for_rate()
+        previous_process_id = daemon.pid
+    clock = curlew.Clock(host.runtime_directory)
+    assert clock.now()
+    host.config_path.write_text("tolerated_liars = 0\n" + host.config_path.read_text())
+    (tmp_path / "fault").write_text("r")
+    with host.start_daemon():
+        wait_until(lambda: clock.now() is None, "the end of the answers")
+        # The new daemon has no status until its wait for the load ends.
+        assert host.query_json("status")["process_id"] == previous_process_id
 
 
 @pytest.mark.parametrize("has_calibration", [True, False])

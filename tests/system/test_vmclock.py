@@ -12,7 +12,8 @@ from pathlib import Path
 import curlew
 import pytest
 from curlew_daemon import Host, start_local_servers
-from programs import pause_processes, run_program, wait_until
+from namespaces import requires_mount_namespace, wrap_in_mounts
+from programs import build_command, pause_processes, run_program, start_program, wait_until
 
 MARKER_OFFSET = 16
 
@@ -65,6 +66,23 @@ def test_new_marker_ends_the_answers_of_a_paused_daemon_at_once(host: Host) -> N
         assert wait_until(clock.now, "a new answer").time_ns > last_stamp.time_ns
         wait_until(lambda: count_disruptions(host), "an alarm")
         host.read_checked_time()
+
+
+@requires_mount_namespace
+def test_default_device_that_appears_after_the_start_is_used(tmp_path: Path) -> None:
+    device_directory = tmp_path / "dev"
+    device_directory.mkdir()
+    with start_local_servers(3) as addresses, (tmp_path / "log").open("w") as log:
+        host = Host(tmp_path, addresses)
+        command = build_command("curlewd", "--config", host.config_path)
+        with start_program(*wrap_in_mounts({device_directory: Path("/dev")}, command), stderr=log):
+            host.wait_for_rate()
+            assert host.query_json("status")["freeze_detection"] != "vmclock"
+            write_vmclock(tmp_path / "vmclock")
+            (device_directory / "vmclock0").hardlink_to(tmp_path / "vmclock")
+            host.wait_for_status(freeze_detection="vmclock")
+            disrupt_counter(host)
+            wait_until(lambda: count_disruptions(host), "an alarm")
 
 
 def test_disruption_without_a_daemon_ends_the_holdover_and_the_saved_bound(tmp_path: Path) -> None:

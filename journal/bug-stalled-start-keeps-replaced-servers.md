@@ -1,0 +1,7 @@
+# A stalled state directory kept the time of replaced servers
+
+- **Found by** a model tester of 0.6.0.
+- **Showed as** 15 s of wrong answers after a restart with other servers.
+- **Cause.** The page got its deadline only after the wait for the calibration.
+- **Fix.** It gets it as soon as the page is opened, if its record has other settings. A page without a readable record, as after an upgrade, still waits for the calibration, so that a slow disk costs an upgrade no answers. See [the settings record](settings-record.md).
+- **Test.** `test_stalled_load_does_not_prolong_the_answers_of_other_settings`.
