@@ -1,6 +1,6 @@
 # Time went backward between readers of two pages of one path
 
-**Status:** fixed on disks by a wait; see [the guards](clock-guards.md) for what remains.
+**Status:** fixed by a wait, and since release 0.7.0 by [the reader's check of the page's location](page-location.md).
 
 - **Found by** the independent check, and reproduced by the model tester of clients.
 - **Showed as** answers up to 176 us backward with honest servers: when both directories were deleted under a paused daemon and a second one started, and when a directory that a container had mounted was renamed between two daemons.

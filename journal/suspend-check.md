@@ -19,12 +19,7 @@ which was void in another time namespace; and the daemon's separate handling at 
 | Two coarse clock reads in each `read()`, and the precise clocks only if their difference has changed | `read()` 61 to 65 ns. On a host without a TSC, that is also `now()`. |
 | **The same, once in 2^16 ticks for each thread** | `read()` 45.4 to 46.6 ns. Freezing and thawing the threads takes far longer than that. |
 | **The inline read only under a segment younger than 2^33 ticks, and not for a thread's first read** | `now()` 27.5 to 29.0 ns. A healthy daemon's segments are always younger. |
-| The inline read only within 1 ms of the thread's last one | Not built. It is exact, but each isolated stamp would pay for a `read()`. |
+| The inline read only within 1 ms of the thread's last one | Built in release 0.7.0, as below. It is exact, but each isolated stamp would pay for a `read()`. |
 | The kernel writes to the page at the resume, through `io_uring` | Not built. A stopped process runs no completions. |
 | A flag that says that the daemon keeps the record | Not built. A flag in `writer_state` slows the inline read, and release 0.5.0 would leave a stale record after a rollback. The record expires after 64 segments instead. |
 
-## What remains
-
-The inline read is wrong after a suspend only if the TSC neither ran on, as in suspend-to-idle, nor restarted, as in suspend-to-RAM on most machines.
-It is then wrong until the daemon reacts, or for at most 2^33 ticks under a paused one. Closing that needs a clock read or a slower path in a healthy host's `now()`.
-`InlineReadMissesASuspendOnlyUnderARecentSegment` tests the limit.

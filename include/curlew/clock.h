@@ -34,7 +34,8 @@ struct LastRead {
 /// The initial-exec model needs no function call or allocation, also in a shared library.
 [[gnu::tls_model("initial-exec")]] extern CURLEW_EXPORT __thread LastRead thread_last_read;
 
-/// Internal. The thread's last read that gave a time, which reveals a backward jump of the counter.
+/// Internal. The thread's last read that gave a time, which reveals a backward jump of the counter,
+/// and a gap that may hold a suspend.
 struct LastAnswer {
   std::uint64_t counter_key;
   std::uint64_t counter;
@@ -48,7 +49,7 @@ struct RecordedSpan;
 /// valid across fork(). It holds no file descriptor.
 ///
 /// A read never waits for the daemon, and a read that gives a time makes no system call, lock or
-/// allocation. While unsynchronized or without a daemon process, reads occasionally look for a new
+/// allocation. While unsynchronized or without a running daemon, reads occasionally look for a new
 /// page file.
 class CURLEW_EXPORT Clock {
  public:
@@ -155,7 +156,7 @@ class CURLEW_EXPORT Clock {
       return attachments_->disruption_marker.load(std::memory_order_acquire);
     };
     if (!try_read_stamp(page, counter_key, Tsc{}, stamp, record_counter, get_marker) ||
-        counter < thread_last_answer.counter) [[unlikely]] {
+        counter - thread_last_answer.counter >= kSuspendCheckTicks) [[unlikely]] {
       return false;
     }
     record_stamp(stamp);

@@ -78,12 +78,27 @@ struct SuspendRecord {
   return *reinterpret_cast<const SuspendRecord*>(&get_vmclock_record(page) + 1);
 }
 
+/// Where the last writer had the page. Without a writer, the same file has no answer elsewhere.
+struct LocationRecord {
+  std::uint64_t file_hash = 0;  ///< Of its device and inode; 0 if the location is unknown.
+  std::uint64_t path_hash = 0;  ///< Of its path from the root of its file system.
+};
+
+/// As get_suspend_record().
+[[nodiscard]] inline const LocationRecord& get_location_record(const ClockPage& page) noexcept {
+  return *reinterpret_cast<const LocationRecord*>(&get_suspend_record(page) + 1);
+}
+
 inline constexpr std::size_t kClockPageFileSize =
-    sizeof(ClockPage) + sizeof(VmClockRecord) + sizeof(SuspendRecord);
+    sizeof(ClockPage) + sizeof(VmClockRecord) + sizeof(SuspendRecord) + sizeof(LocationRecord);
 
 /// A running writer replaces an answering segment within 1.5 s, which is sooner than this at up to
 /// 5.7 GHz. No writer may be watching for a suspend under an older segment.
 inline constexpr std::uint64_t kMaxInlineAgeTicks = std::uint64_t{1} << 33;
+
+/// A check for a suspend stays valid this long: at most 66 us. The counter runs for much longer
+/// while a suspend freezes and thaws the threads, so no shorter gap between two reads can hide one.
+inline constexpr std::uint64_t kSuspendCheckTicks = std::uint64_t{1} << 16;
 
 /// Compares counter values modulo 2^64.
 [[nodiscard]] constexpr bool is_counter_before(std::uint64_t left, std::uint64_t right) noexcept {

@@ -144,9 +144,11 @@ class __attribute__((visibility("hidden"))) Clock::Attachments : public PageIden
         !has_writer_exited(*page)) {
       return is_usable(current) ? PageState::kAttached : PageState::kInvalid;
     }
+    PageLocation location(page_path_, mapping.file);
     std::unique_ptr<PageAttachment> successor(new PageAttachment{
         page_path_, std::move(mapping), std::move(*counter), counter_key, kind == CounterKind::kTsc,
-        vmclock_path, vmclock_path.empty() ? nullptr : map_disruption_marker(vmclock_path)});
+        vmclock_path, vmclock_path.empty() ? nullptr : map_disruption_marker(vmclock_path),
+        std::move(location)});
     if (is_usable(current) && !is_same_file && !current->is_safe_successor(*successor)) {
       return PageState::kAttached;
     }
@@ -162,8 +164,8 @@ class __attribute__((visibility("hidden"))) Clock::Attachments : public PageIden
       return false;
     }
     auto* const attachment = new PageAttachment{
-        page_path_,     source->mapping,      source->counter,          source->counter_key,
-        source->is_tsc, source->vmclock_path, source->disruption_marker};
+        page_path_,     source->mapping,      source->counter,           source->counter_key,
+        source->is_tsc, source->vmclock_path, source->disruption_marker, source->location};
     attachment->predecessor.reset(current_.exchange(attachment));
     return true;
   }
@@ -250,11 +252,12 @@ Reading Clock::read() const noexcept {
   const LastAnswer last_answer = thread_last_answer;
   const PageAttachment* current = get_attachments().get_current();
   Reading reading = read_attachment(current);
-  if (!reading.has_time() || current->is_orphaned() || current->lacks_vmclock()) [[unlikely]] {
+  if (!reading.has_time() || current->is_orphaned_at(reading.counter) || current->lacks_vmclock())
+      [[unlikely]] {
     retry_attachment();
     current = get_attachments().get_current();
     reading = read_attachment(current);
-    if (reading.has_time() && current->is_orphaned()) {
+    if (reading.has_time() && current->is_orphaned_at(reading.counter)) {
       reading = {.counter = reading.counter};
     }
   }

@@ -21,9 +21,7 @@ struct SuspendCheck {
 
 /// Returns at least the time that this boot had spent suspended at the past value `counter`.
 std::int64_t find_suspended_ns(std::uint64_t counter) {
-  // At most 66 us. The counter runs for much longer while a suspend freezes and thaws the threads.
-  constexpr std::uint64_t kValidTicks = std::uint64_t{1} << 16;
-  if (counter - last_suspend_check.counter >= kValidTicks) [[unlikely]] {
+  if (counter - last_suspend_check.counter >= kSuspendCheckTicks) [[unlikely]] {
     last_suspend_check.suspended_ns = read_suspended_ns();
     std::atomic_signal_fence(std::memory_order_release);
     last_suspend_check.counter = counter;
@@ -127,7 +125,11 @@ bool PageAttachment::is_deleted() const {
   const std::uint64_t ticks = counter.read_ticks();
   std::uint64_t check = last_check.load();
   if ((ticks | 1) - check >= get_check_interval_ticks(get_page())) {
-    check = (ticks & ~std::uint64_t{1}) | (is_file_at_path(mapping.file, path) ? 1 : 0);
+    const LocationRecord& record = get_location_record(get_page());
+    const bool is_present = is_file_at_path(mapping.file, path) &&
+                            !location.has_moved_from({SharedMemory::load(record.file_hash),
+                                                      SharedMemory::load(record.path_hash)});
+    check = (ticks & ~std::uint64_t{1}) | (is_present ? 1 : 0);
     last_check = check;
   }
   return check % 2 == 0;

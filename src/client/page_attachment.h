@@ -7,6 +7,7 @@
 #include <string>
 
 #include "client/counter_source.h"
+#include "client/page_location.h"
 #include "client/page_reader.h"
 #include "client/read_only_mapping.h"
 #include "client/recorded_span.h"
@@ -28,6 +29,7 @@ struct PageAttachment {
   std::string vmclock_path;
   /// Null if this process cannot map the device. Only the daemon then notices a disruption.
   DisruptionMarker disruption_marker;
+  PageLocation location;
   /// Stays mapped, because another thread may still be reading it.
   std::unique_ptr<const PageAttachment> predecessor;
   /// The counter before the last check for deletion, with bit 0 set if the file was present.
@@ -53,6 +55,16 @@ struct PageAttachment {
   /// page, so its answers are not ordered with new ones. Call it after an ordered counter read.
   [[nodiscard]] bool is_orphaned() const { return has_writer_exited(get_page()) && is_deleted(); }
 
+  /// As is_orphaned(), but also if the writer is overdue at `ticks`. A daemon in another PID
+  /// namespace can take the place of a paused one.
+  [[nodiscard]] bool is_orphaned_at(std::uint64_t ticks) const {
+    const ClockPage& page = get_page();
+    const bool is_overdue = is_counter_before(
+        SharedMemory::load(page.publish_counter) + 2 * SharedMemory::load(page.ticks_per_second),
+        ticks);
+    return (is_overdue || has_writer_exited(page)) && is_deleted();
+  }
+
   /// Returns the limit that an event after the writer's last check puts on the page. Without one,
   /// later loads from the page show every disruption before the caller's last counter read.
   /// The check is cheaper if it need only cover the values up to `max_counter`.
@@ -63,6 +75,7 @@ struct PageAttachment {
   /// writer of a new file does not know what the deleted one served.
   [[nodiscard]] bool is_safe_successor(const PageAttachment& successor) const;
 
+  /// Also true if the file has moved behind the mount through which `path` names it.
   [[nodiscard]] bool is_deleted() const;
 };
 

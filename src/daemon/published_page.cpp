@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <linux/futex.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -11,6 +12,7 @@
 #include <stdexcept>
 #include <thread>
 
+#include "client/page_location.h"
 #include "client/page_reader.h"
 #include "client/system_clock_map.h"
 #include "client/time_namespace.h"
@@ -59,6 +61,27 @@ void lock_page_file(const FileDescriptor& file) {
   ::fcntl(file.get(), F_OFD_SETLK, &lock);
 }
 
+/// Readers compare the record only while the page has no writer.
+void record_location(PublishedPage& page) {
+  struct stat status {};
+  const LocationRecord location =
+      ::fstat(page.file.get(), &status) == 0
+          ? PageLocation(page.path, {status.st_dev, status.st_ino}).make_record()
+          : LocationRecord{};
+  auto& record = const_cast<LocationRecord&>(get_location_record(page.get_page()));
+  SharedMemory::store(record.path_hash, location.path_hash);
+  SharedMemory::store(record.file_hash, location.file_hash);
+}
+
+/// Ignores the page's location, as the libraries of releases before 0.7.0 do.
+bool has_answer(const std::filesystem::path& runtime_directory) {
+  const Clock clock(runtime_directory);
+  const ReadOnlyMapping mapping = map_read_only(runtime_directory / kClockPageFileName);
+  return clock.get_counter_kind() && mapping.byte_count >= sizeof(ClockPage) &&
+         read_page_at(*static_cast<const ClockPage*>(mapping.address.get()), clock.read_counter())
+             .has_time();
+}
+
 std::filesystem::path get_new_path(const PublishedPage& page) {
   return page.path.string() + ".new";
 }
@@ -102,7 +125,7 @@ Result<> check_renamed_pages(const DaemonConfig& config) {
   const std::filesystem::path& runtime_directory = config.runtime_directory;
   for (const std::filesystem::path& directory :
        find_renamed_directories(runtime_directory, config.state_directory)) {
-    if (Clock(directory).read().has_time()) {
+    if (has_answer(directory)) {
       return make_failure(
           "{} was renamed to {}, whose page still answers, so a new page could go backward; "
           "delete {}, or wait until its holdover ends",
@@ -229,6 +252,7 @@ Result<> PublishedPage::claim_file(PageWriter& writer) {
   lock_page_file(file);
   if (!ownership) {
     register_writer(get_page());
+    record_location(*this);
     ownership.reset(&get_page());
   }
   return {};

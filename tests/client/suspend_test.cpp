@@ -53,6 +53,8 @@ class SuspendReaderTest : public testing::Test {
   void suspend_machine() {
     record.verified_counter = clock.read_counter();
     record.suspended_ns -= 2 * kMinSuspendNs;
+    // Freezing and thawing the threads takes longer than this.
+    std::this_thread::sleep_for(std::chrono::microseconds{100});
   }
 
   [[nodiscard]] TimeEvidence get_evidence(std::uint64_t counter) const {
@@ -82,8 +84,16 @@ TEST_F(SuspendReaderTest, SuspendEndsEveryOutOfLineRead) {
   EXPECT_FALSE(clock.now());
 }
 
-/// The documented limit: a paused writer, and a counter that stood still during the suspend.
-TEST_F(SuspendReaderTest, InlineReadMissesASuspendOnlyUnderARecentSegment) {
+// The writer is paused under a recent segment, and the counter stood still during the suspend.
+TEST_F(SuspendReaderTest, SuspendEndsTheInlineRead) {
+  page.get_page().writer_state = 1;
+  ASSERT_TRUE(clock.now());
+  ASSERT_TRUE(clock.now());
+  suspend_machine();
+  EXPECT_FALSE(clock.now());
+}
+
+TEST_F(SuspendReaderTest, InlineReadNeedsARecentSegment) {
   const ClockPage& contents = page.get_page();
   const std::uint64_t start_counter = page.get_writer().get_newest_segment().start_counter;
   suspend_machine();

@@ -7,6 +7,7 @@ import shutil
 import signal
 import socket
 import subprocess
+import sys
 import tempfile
 import time
 from collections.abc import Iterator
@@ -291,7 +292,7 @@ def test_page_moved_to_another_parent_stops_before_a_new_one_starts(
     new_clock = curlew.Clock(host.runtime_directory)
     with host.start_daemon() as daemon:
         host.wait_for_status(process_id=daemon.pid, limit="behind_served_time")
-        assert old_clock.now()
+        assert not old_clock.now()
         assert not new_clock.now()
         daemon.kill()
     # A deleted page gives no answers, so the next daemon need not wait.
@@ -301,24 +302,45 @@ def test_page_moved_to_another_parent_stops_before_a_new_one_starts(
         assert not old_clock.now()
 
 
-def test_moved_page_is_out_of_order_if_the_state_directory_was_emptied(tmp_path: Path) -> None:
-    """The documented limit: the new daemon takes this for its first start."""
-    if subprocess.check_output(["stat", "-f", "-c", "%T", tmp_path], text=True) == "tmpfs\n":
-        pytest.skip("the daemon finds a moved directory on tmpfs")
-    with start_scripted_servers(3) as servers:
-        host = Host(tmp_path, get_addresses(servers))
+@requires_mount_namespace
+@pytest.mark.parametrize("moved_name", ["a b/run", "a b"])
+def test_container_has_no_answer_from_a_moved_page(tmp_path: Path, moved_name: str) -> None:
+    """With an empty state directory, the next daemon takes its start for the first one."""
+    for name in ("a b", "mount point", "parent"):
+        (tmp_path / name).mkdir()
+    script = """
+import curlew, os, sys, time
+clock = curlew.Clock(sys.argv[1])
+print(bool(clock.now()))
+os.rename(sys.argv[2], sys.argv[3])
+time.sleep(0.01)  # The delay of a new page.
+print(bool(clock.now()), bool(curlew.Clock(sys.argv[1]).now()))
+"""
+    with start_local_servers(3) as addresses:
+        host = Host(tmp_path / "a b", addresses)
         stop_in_holdover(host)
-        (tmp_path / "parent").mkdir()
-        old_clock = curlew.Clock(host.runtime_directory.rename(tmp_path / "parent" / "moved"))
-        shutil.rmtree(host.state_directory)
-        for server in servers:
-            server.offset_ns = -2 * 10**9  # Exceeds any delay between the two reads.
-        with host.start_daemon():
-            new_clock = curlew.Clock(host.runtime_directory)
-            wait_until(new_clock.now, "an answer")
-            old_stamp = old_clock.now()
-            assert old_stamp
-            assert wait_until(new_clock.now, "an answer").time_ns < old_stamp.time_ns
+    mount_point = tmp_path / "mount point"
+    paths = [mount_point, tmp_path / moved_name, tmp_path / "parent/moved"]
+    command = [sys.executable, "-Bc", script, *map(str, paths)]
+    result = run_program(
+        *wrap_in_mounts({host.runtime_directory: mount_point}, command),
+        env={**os.environ, "PYTHONPATH": str(Path(curlew.__file__).parents[1])},
+    )
+    assert result.stdout.split() == ["True", "False", "False"], result.stderr
+
+
+def test_deleted_page_of_a_paused_daemon_stops_answering(host: Host) -> None:
+    """A daemon in another PID namespace does not see the paused one's lock."""
+    with host.start_daemon() as daemon:
+        host.wait_for_rate()
+        clock = curlew.Clock(host.runtime_directory)
+        with pause_processes([daemon.pid]):
+            time.sleep(2.1)
+            assert clock.read().stamp
+            shutil.rmtree(host.runtime_directory)
+            time.sleep(0.01)
+            assert not clock.read().stamp
+        wait_until(clock.now, "an answer")
 
 
 def test_change_of_counter_keeps_the_order_of_holdover_answers(tmp_path: Path) -> None:
