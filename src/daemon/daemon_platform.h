@@ -25,7 +25,8 @@ class DaemonPlatform {
   /// Returns the file system of the calibration files.
   [[nodiscard]] virtual std::unique_ptr<FileSystem> open_state_directory(
       const std::filesystem::path& directory) {
-    return std::make_unique<PosixFileSystem>(directory);
+    // A calibration has the digests of the keys, against which a weak one could be guessed.
+    return std::make_unique<PosixFileSystem>(directory, kPrivateFileMode);
   }
 
   [[nodiscard]] virtual Result<std::unique_ptr<ClientTransport>> open_transport(

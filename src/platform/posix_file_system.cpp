@@ -19,7 +19,7 @@ Result<std::optional<Bytes>> PosixFileSystem::read_file(const std::string& name,
 
 Result<> PosixFileSystem::write_file(const std::string& name, ByteView contents) {
   const std::filesystem::path path = directory_ / name;
-  CURLEW_ASSIGN_OR_RETURN(written_file_, recreate_file(path));
+  CURLEW_ASSIGN_OR_RETURN(written_file_, recreate_file(path, file_mode_));
   return write_all(written_file_, contents, path);
 }
 

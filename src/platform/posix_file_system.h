@@ -10,7 +10,8 @@ namespace curlew {
 /// The files of a real directory. Not thread-safe.
 class PosixFileSystem final : public FileSystem {
  public:
-  explicit PosixFileSystem(std::filesystem::path directory) : directory_(std::move(directory)) {}
+  explicit PosixFileSystem(std::filesystem::path directory, mode_t file_mode = kPublicFileMode)
+      : directory_(std::move(directory)), file_mode_(file_mode) {}
 
   Result<std::optional<Bytes>> read_file(const std::string& name,
                                          std::size_t max_byte_count) override;
@@ -21,6 +22,7 @@ class PosixFileSystem final : public FileSystem {
 
  private:
   std::filesystem::path directory_;
+  mode_t file_mode_;
   /// Stays open until sync_file(): a descriptor opened later can miss a writeback error.
   FileDescriptor written_file_;
   /// False at first even for an existing directory, whose creator may have been killed.

@@ -40,3 +40,15 @@ def test_deleted_record_is_restored(tmp_path: Path, name: str) -> None:
             contents = path.read_bytes()
             path.unlink()
             wait_until(lambda: path.exists() and path.read_bytes() == contents, "the restored file")
+
+
+def test_files_with_the_digests_of_keys_are_private(tmp_path: Path) -> None:
+    with start_local_servers(1) as addresses:
+        host = Host(tmp_path, addresses)
+        paths = [host.runtime_directory / name for name in ("distrust", "settings")]
+        paths.append(host.state_directory / "calibration")
+        with host.start_daemon() as daemon:
+            host.wait_for_quorum()
+            daemon.terminate()
+            daemon.wait(60)
+    assert [path.stat().st_mode & 0o777 for path in paths] == [0o600] * 3
