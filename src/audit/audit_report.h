@@ -197,7 +197,7 @@ struct AuditedHost {
   std::map<FailureCause, EventSummary> interruptions;
   /// Parts of the history that could not be read, or that belong to another machine.
   std::vector<std::string> defects;
-  /// Whether the newest records are unreadable. They may have contradicted any earlier answer.
+  /// Whether unreadable records may have contradicted an answer of the period.
   bool has_damaged_end = false;
 
   /// `part` must start at the end of `period`.

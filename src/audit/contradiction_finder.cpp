@@ -114,6 +114,7 @@ void ContradictionFinder::update_run(const HistoryBlock& block, BlockTransition 
     last_answering_segment_ = last_fresh_segment_ = last_limited_segment_ = {};
     reference_proof_.reset();
     refusal_counter_.reset();
+    anchor_counter_.reset();
     withheld_time_.reset();
     previous_boot_end_ = last_span_end_;
     boot_counter_ =
@@ -273,6 +274,9 @@ void ContradictionFinder::add_alarm(const AlarmRecord& record, const HistoryBloc
   if (segment.fresh_ticks != 0) {
     static constexpr Segment kNoSegment;
     tenure_tracker_.add_fresh_segment(last_fresh_time_ ? last_fresh_segment_ : kNoSegment, segment);
+  }
+  if (Stamp stamp; evaluate_recorded_stamp(segment, segment.start_counter, stamp)) {
+    anchor_counter_ = segment.start_counter;
   }
   const bool is_first_answer = has_contradiction_alarm_ || last_fresh_segment_.span_ticks == 0;
   last_answering_segment_ = last_limited_segment_ = segment;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <limits>
 #include <map>
 #include <optional>
 #include <set>
@@ -61,6 +62,10 @@ class ContradictionFinder {
   [[nodiscard]] const HoldoverTracker& get_holdover_tracker() const { return holdover_tracker_; }
 
  private:
+  /// Covers four answers of the widest bound. A less certain pair could hide a lasting step.
+  static constexpr double kMaxPairUncertaintyNs = 10e6;
+  static constexpr double kUnlimitedUncertaintyNs = std::numeric_limits<double>::infinity();
+
   /// Contradicts the answers before each unpaired step, and those between the steps of a pair.
   void mark_stepped_periods();
   /// Moves `unanswered_steps_` to `steps_`, without the unpaired ones if `is_superseded`.
@@ -123,10 +128,10 @@ class ContradictionFinder {
   /// Without the holdovers that follow them, which may not have ended yet.
   std::vector<Period> false_declaration_periods_;
   std::map<FailureCause, PeriodSet> periods_by_cause_;
-  StepLog steps_;
+  StepLog steps_{kMaxPairUncertaintyNs};
   /// The steps of wide and refused intervals since the last answer. The next answer measures their
   /// sum more precisely.
-  StepLog unanswered_steps_;
+  StepLog unanswered_steps_{kUnlimitedUncertaintyNs};
   UnixTime last_span_end_;
   std::optional<UnixTime> first_answer_time_;
   /// The start of the last answering segment in any boot, and the end of its span.
@@ -152,6 +157,8 @@ class ContradictionFinder {
   CounterTicks last_end_counter_ = 0;
   /// The best of the proofs from the last answer on. Unset if that answer is the last proof.
   std::optional<Segment> reference_proof_;
+  /// The start of the last segment that answered there, from which JumpGuard measures a jump.
+  std::optional<CounterTicks> anchor_counter_;
   /// Of the last forward_jump alarm.
   std::optional<CounterTicks> refusal_counter_;
   /// The start of the first segment without limits since the last answer.

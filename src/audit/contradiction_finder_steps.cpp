@@ -32,7 +32,8 @@ void ContradictionFinder::add_step(ServerStep step, StepLog& log) {
 }
 
 void ContradictionFinder::commit_unanswered_steps(bool is_superseded) {
-  steps_.append_steps(std::exchange(unanswered_steps_, {}), !is_superseded);
+  steps_.append_steps(std::exchange(unanswered_steps_, StepLog(kUnlimitedUncertaintyNs)),
+                      !is_superseded);
 }
 
 void ContradictionFinder::mark_stepped_periods() {
@@ -56,8 +57,10 @@ void ContradictionFinder::add_refused_jump(CounterTicks counter, Duration jump) 
   }
   Segment proof = answer;
   proof.start_counter = counter;
-  const double change_ns =
-      get_elapsed_ns(answer, proof) * (1 + kPermittedDrift) + to_nanoseconds(jump);
+  const auto anchor_ticks =
+      static_cast<double>(counter - anchor_counter_.value_or(answer.start_counter));
+  const double change_ns = get_elapsed_ns(answer, proof) + to_nanoseconds(jump) +
+                           anchor_ticks * get_ns_per_tick(answer) * kPermittedDrift;
   proof.target_time_ns = add_to_time(answer.target_time_ns, change_ns).time_since_epoch().count();
   proof.earliest_ns = proof.target_time_ns - kMaxBoundNs;
   proof.latest_ns = proof.target_time_ns + kMaxBoundNs;

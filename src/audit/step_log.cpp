@@ -8,6 +8,7 @@ namespace curlew {
 void StepLog::add_step(ServerStep step) {
   ServerStep* const last = open_indexes_.empty() ? nullptr : &steps_[open_indexes_.back()];
   if (last != nullptr && last->uncertainty_ns && step.uncertainty_ns &&
+      *last->uncertainty_ns + *step.uncertainty_ns <= max_uncertainty_ns_ &&
       std::abs(last->size_ns + step.size_ns) <= *last->uncertainty_ns + *step.uncertainty_ns) {
     last->partner_index = steps_.size();
     step.partner_index = open_indexes_.back();

@@ -56,6 +56,9 @@ struct ServerStep {
 /// The steps of one host, in pairs where one undoes another.
 class StepLog {
  public:
+  /// Two steps cancel only if their uncertainties add up to at most `max_uncertainty_ns`.
+  explicit StepLog(double max_uncertainty_ns) : max_uncertainty_ns_(max_uncertainty_ns) {}
+
   /// Pairs `step` with the last unpaired step since end_pairing() if their sizes cancel.
   void add_step(ServerStep step);
   /// Call where a step could go unnoticed. No later step then undoes an earlier one.
@@ -67,6 +70,7 @@ class StepLog {
   [[nodiscard]] const std::vector<ServerStep>& get_steps() const { return steps_; }
 
  private:
+  double max_uncertainty_ns_;
   std::vector<ServerStep> steps_;
   std::vector<std::size_t> open_indexes_;
 };

@@ -94,6 +94,21 @@ TEST_F(StepEvidenceTest, StepsInTwoBootsDoNotCancel) {
   EXPECT_EQ(audit_minute(Grade::kContradicted), 1min);
 }
 
+TEST_F(StepEvidenceTest, StepsWhoseSumIsUncertainDoNotCancel) {
+  set_server_errors(6, 20ms);
+  record_audited_minute();
+  stop_servers(6);
+  run_for(15min);
+  servers.assign(6, {});
+  set_server_errors(6, 200ms);
+  run_for(1min);
+  stop_servers(6);
+  run_for(15min);
+  servers.assign(6, {});
+  run_for(1min);
+  EXPECT_EQ(audit_minute(Grade::kContradicted), 1min);
+}
+
 class MonthEndStepTest : public LateEvidenceTest {
  public:
   static constexpr UnixTime kMonthEnd{std::chrono::sys_days{std::chrono::February / 1 / 2027}};
