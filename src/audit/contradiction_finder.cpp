@@ -53,7 +53,7 @@ void ContradictionFinder::restore_trackers(const HistoryBlock& block, BlockTrans
 }
 
 void ContradictionFinder::finish_history() {
-  commit_unanswered_steps(false);
+  end_unanswered_steps();
   mark_stepped_periods();
   for (const LegacyCheckpoint& checkpoint : checkpoints_) {
     for (const auto& [cause, period] : checkpoint.contradicted_periods) {
@@ -102,7 +102,7 @@ void ContradictionFinder::update_run(const HistoryBlock& block, BlockTransition 
   tenure_tracker_.start_block(block);
   counter_change_tracker_.start_block(block, last_answering_segment_);
   if (transition >= BlockTransition::kCounterRestart) {
-    commit_unanswered_steps(false);
+    end_unanswered_steps();
     if (!counter_change_tracker_.has_interval()) {
       steps_.end_pairing();
     }

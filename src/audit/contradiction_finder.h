@@ -70,6 +70,8 @@ class ContradictionFinder {
   void mark_stepped_periods();
   /// Moves `unanswered_steps_` to `steps_`, without the unpaired ones if `is_superseded`.
   void commit_unanswered_steps(bool is_superseded);
+  /// Moves them at the end of a run, where no answer confirms that their pairs cancel.
+  void end_unanswered_steps();
   void add_step(ServerStep step, StepLog& log);
   /// Gives the holdover and declaration trackers what is known of the blocks before `block`.
   void restore_trackers(const HistoryBlock& block, BlockTransition transition);

@@ -36,6 +36,14 @@ void ContradictionFinder::commit_unanswered_steps(bool is_superseded) {
                       !is_superseded);
 }
 
+void ContradictionFinder::end_unanswered_steps() {
+  for (ServerStep step : unanswered_steps_.get_steps()) {
+    step.partner_index.reset();
+    steps_.add_step(std::move(step));
+  }
+  unanswered_steps_ = StepLog(kUnlimitedUncertaintyNs);
+}
+
 void ContradictionFinder::mark_stepped_periods() {
   const std::vector<ServerStep>& steps = steps_.get_steps();
   for (std::size_t index = 0; index < steps.size(); ++index) {

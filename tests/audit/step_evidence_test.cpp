@@ -71,6 +71,10 @@ TEST_F(StepEvidenceTest, UndoneStepInADetourContradictsOnlyItsWideIntervals) {
   const UnixTime wrong_time = true_time - 90s;
   set_server_errors(6, 0s);
   run_for(1min);
+  // The wide intervals show the sum of the steps only within 17 ms.
+  EXPECT_EQ(audit_minute(Grade::kContradicted), 1min);
+  set_reverse_delays(servers, 100us);
+  run_for(5s);
   EXPECT_EQ(audit_minute(Grade::kProved), 1min);
   ContradictionFinder finder;
   for (const HistoryBlock& block : blocks) {
