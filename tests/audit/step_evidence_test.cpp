@@ -99,17 +99,16 @@ TEST_F(StepEvidenceTest, StepsInTwoBootsDoNotCancel) {
 }
 
 TEST_F(StepEvidenceTest, StepsWhoseSumIsUncertainDoNotCancel) {
-  set_server_errors(6, 20ms);
+  set_server_errors(6, 5ms);
   record_audited_minute();
-  stop_servers(6);
-  run_for(15min);
-  servers.assign(6, {});
-  set_server_errors(6, 200ms);
-  run_for(1min);
-  stop_servers(6);
-  run_for(15min);
-  servers.assign(6, {});
-  run_for(1min);
+  for (const Duration error : {2s, 0s}) {
+    kill_host();
+    run_for(15min);
+    set_server_errors(6, error);
+    disk = {};
+    start_host();
+    run_for(1min);
+  }
   EXPECT_EQ(audit_minute(Grade::kContradicted), 1min);
 }
 
@@ -162,7 +161,7 @@ class SecondHost : public LateEvidenceTest {
   void TestBody() override {}
 };
 
-/// The first host's time steps forward after 3 minutes.
+/// Audits the first host beside a second one, with a step or a freeze after 3 minutes.
 class WitnessTest : public LateEvidenceTest {
  public:
   void SetUp() override {
@@ -241,6 +240,36 @@ TEST_F(WitnessTest, HostWithoutAnExchangeAfterTheStepShowsNoFreeze) {
   set_server_errors(6, 0s);
   witness.stop_servers(6);
   EXPECT_EQ(audit_with_witness(40s), 1min);
+}
+
+TEST_F(WitnessTest, StepToNewServersCountsForAHostThatGetsThemAtAReboot) {
+  set_server_errors(6, -200ms);
+  witness.set_server_errors(6, -200ms);
+  start_hosts();
+  for (std::size_t index = 0; index < 6; ++index) {
+    witness.addresses[index] = fmt::format("198.51.100.{}:123", index);
+    witness.settings.servers[index].lookup = {{witness.addresses[index]}};
+  }
+  witness.set_server_errors(6, 0s);
+  witness.host->reconfigure(witness.settings, witness.read_counter());
+  set_server_errors(6, 0s);
+  reboot_host();
+  addresses = witness.addresses;
+  EXPECT_EQ(audit_with_witness(), 1min);
+}
+
+TEST_F(WitnessTest, HostThatStartsJustAfterAStepBackDoesNotRefuteIt) {
+  set_server_errors(6, 18s);
+  witness.set_server_errors(6, 18s);
+  start_hosts();
+  witness.run_for(1min);
+  witness.kill_host();
+  witness.set_server_errors(6, 0s);
+  witness.run_for(8s);
+  witness.start_host();
+  set_server_errors(6, 0s);
+  reboot_host(61s);
+  EXPECT_EQ(audit_with_witness(), 1min);
 }
 
 TEST_F(StepEvidenceTest, DisproofAppliesToALaterUseOnAnotherHost) {
