@@ -53,6 +53,11 @@ std::filesystem::path get_source_path(const std::filesystem::path& path,
              : path;
 }
 
+bool has_final_name(const std::filesystem::path& path, std::uint64_t file_number) {
+  const std::optional<RotatedFileName> name = parse_rotated_path(path);
+  return name && !name->is_open && name->file_number == file_number;
+}
+
 std::filesystem::path get_writer_directory(const std::filesystem::path& writer_path) {
   return writer_path.parent_path() / ".";
 }

@@ -24,6 +24,9 @@ struct RotatedFileName {
 [[nodiscard]] std::filesystem::path get_source_path(const std::filesystem::path& path,
                                                     std::uint64_t file_number);
 
+/// Returns whether `path` is the name that a rotating writer gives the finished file `file_number`.
+[[nodiscard]] bool has_final_name(const std::filesystem::path& path, std::uint64_t file_number);
+
 [[nodiscard]] std::filesystem::path get_writer_directory(const std::filesystem::path& writer_path);
 
 }  // namespace curlew

@@ -1,7 +1,7 @@
 #include "stamp_source/counter_placement.h"
 
 #include "platform/posix_file_system.h"
-#include "stamp_writer/placement_file.h"
+#include "stamp_writer/sidecar_files.h"
 
 namespace curlew {
 

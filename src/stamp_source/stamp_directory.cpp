@@ -238,9 +238,8 @@ Result<stamp_format::FileEvidence> StampDirectory::read_evidence(LocalStampFile&
   const DecodeStatus status = decode_block_header(bytes, header, tail.offset, tail_header);
   const bool is_tail_damaged = status != DecodeStatus::kOk && status != DecodeStatus::kTruncated;
   const bool has_successor = find_file_from({header.writer_id, header.file_index + 1}) != nullptr;
-  const std::optional<RotatedFileName> name = parse_rotated_path(listed.name);
   evidence.requires_last_block =
-      (name && !name->is_open && name->file_number == header.file_number) ||
+      has_final_name(listed.name, header.file_number) ||
       (evidence.is_of_current_boot && (has_successor || is_tail_damaged));
   return evidence;
 }

@@ -6,7 +6,7 @@
 
 #include "common/prefetch.h"
 #include "stamp_format/file_name.h"
-#include "stamp_writer/placement_file.h"
+#include "stamp_writer/sidecar_files.h"
 #include "stream/input_formats.h"
 #include "stream/slice_merge.h"
 
@@ -72,6 +72,8 @@ Result<InputOrigin> BlockStampReader::read_origin() {
     }
   }
   origin.is_series_continued = last.kind == stamp_format::BlockKind::kEndOfFile;
+  origin.is_series_closed = last.kind == stamp_format::BlockKind::kEndOfSeries;
+  origin.watermark_ns = last.watermark_ns;
   origin.first_estimate = last.reference;
   if (last.totals.counter_event_count != 0) {
     const std::filesystem::path directory = get_writer_directory(summary.name);
@@ -221,6 +223,25 @@ stamp_format::BlockHeader BlockStampReader::read_last_header() const {
   return BlockCursor(file, header_).make_search().find_last_block().value_or(LocatedBlock{}).header;
 }
 
+std::int64_t BlockStampReader::find_min_missing_time_ns() const {
+  const std::filesystem::path path = strip_compression_extension(get_summary().name);
+  InputFile file = get_file().reopen_input();
+  const stamp_format::FileEvidence evidence{
+      .record = find_writer_record(get_writer_directory(path), header_),
+      .is_of_current_boot = true,
+      .requires_last_block = has_final_name(path, header_.file_number),
+      .last_block = BlockCursor(file, header_).make_search().find_last_block()};
+  const LocatedBlock last = evidence.last_block.value_or(LocatedBlock{});
+  if (classify_file(evidence, last.get_end_offset()) !=
+      stamp_format::FileCondition::kLacksConfirmedBytes) {
+    return last.header.watermark_ns;
+  }
+  return evidence.record
+             ? subtract_saturating(last.header.watermark_ns,
+                                   static_cast<std::uint64_t>(evidence.record->max_lateness_ns))
+             : TimeSlice::kMinNs;
+}
+
 bool BlockStampReader::follows_slice(const LocatedBlock& block) const {
   return cursor_.get_totals().max_time_ns > stop_time_ns_ ||
          (totals_.counter_event_count == 0 && block.header.event_count > 0 &&
@@ -248,8 +269,8 @@ void BlockStampReader::prefetch_blocks(std::uint64_t offset) {
 Result<bool> BlockStampReader::open_next_block() {
   CURLEW_ASSIGN_OR_RETURN(const std::optional<LocatedBlock> block, cursor_.peek_block());
   if (!block || follows_slice(*block)) {
-    if (block && !has_end_record_) {
-      warn_of_unread_truncation();
+    if (block && !has_end_record_ && !ranges_) {
+      report_unread_truncation(find_min_missing_time_ns());
     }
     return false;
   }

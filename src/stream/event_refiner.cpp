@@ -12,7 +12,7 @@ constexpr std::int64_t kStampWindowNs = Duration{std::chrono::minutes{5}}.count(
 
 }  // namespace
 
-void EventRefiner::refine_events(std::span<StampedEvent> events) {
+void EventRefiner::refine_events(std::span<StampedEvent> events, const TimeSlice& slice) {
   for (StampedEvent& event : events) {
     if (!event.is_synchronized && event.estimate_kind != EstimateKind::kProved) {
       continue;
@@ -21,6 +21,11 @@ void EventRefiner::refine_events(std::span<StampedEvent> events) {
     const std::optional<Stamp> refined =
         window != nullptr ? window->refiner->refine_stamp(event.stamp, window->cursor)
                           : std::nullopt;
+    if (refined && window->contradictions != nullptr && refined->time_ns >= slice.first_ns &&
+        refined->time_ns <= slice.last_ns &&
+        window->contradictions->is_contradicted(UnixTime{Duration{refined->time_ns}})) {
+      ++contradicted_count_;
+    }
     event.stamp = refined.value_or(event.stamp);
     ++stamp_count_;
     unknown_count_ += refined ? 0 : 1;
@@ -44,6 +49,9 @@ EventRefiner::Window* EventRefiner::load_window(std::int64_t time_ns) {
       return nullptr;
     }
     windows_[0] = {first_ns, std::move(*refiner)};
+    const ContradictionFinder& finder = history_.get_stamp_contradictions();
+    finder.visit_periods(
+        [&](const Period&, FailureCause) { windows_[0]->contradictions = &finder; });
   }
   return &*windows_[0];
 }

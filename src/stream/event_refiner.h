@@ -22,7 +22,10 @@ class EventRefiner {
   EventRefiner(HostHistory& history, const CaptureCatalog& catalog)
       : history_(history), catalog_(catalog) {}
 
-  void refine_events(std::span<StampedEvent> events);
+  void refine_events(std::span<StampedEvent> events, const TimeSlice& slice);
+
+  /// Returns how many of the history's own answers in the slice it contradicts or puts in doubt.
+  [[nodiscard]] std::uint64_t get_contradicted_count() const { return contradicted_count_; }
 
   /// Call after the last event.
   void add_warnings(SourceSummary& summary);
@@ -32,6 +35,7 @@ class EventRefiner {
     std::int64_t first_ns = 0;
     std::shared_ptr<const StampRefiner> refiner;
     StampRefiner::Cursor cursor;
+    const ContradictionFinder* contradictions = nullptr;  ///< Null if the history has none.
   };
 
   /// Returns nullptr if the history is unreadable.
@@ -43,6 +47,7 @@ class EventRefiner {
   std::optional<Error> error_;
   std::uint64_t stamp_count_ = 0;
   std::uint64_t unknown_count_ = 0;
+  std::uint64_t contradicted_count_ = 0;
 };
 
 }  // namespace curlew

@@ -71,6 +71,10 @@ class HostHistory {
   [[nodiscard]] const std::filesystem::path& get_state_directory() const {
     return selection_.state_directory;
   }
+  /// Requires a successful load_stamps().
+  [[nodiscard]] const ContradictionFinder& get_stamp_contradictions() const {
+    return (*stamp_index_)->get_contradiction_finder();
+  }
   /// These three require a successful load_window().
   [[nodiscard]] const std::string& get_host_name() const { return history_->get_host_name(); }
   [[nodiscard]] const ClockStepIndex& get_clock_steps() const {

@@ -27,7 +27,8 @@ struct IdentifiedInput {
 /// Fails if one input is certainly a copy of another, and adds a warning for each probable copy.
 [[nodiscard]] Result<> check_copies(std::span<const IdentifiedInput> inputs);
 
-/// Adds a warning for each missing file of a rotated series.
+/// Reports each missing file of a rotated series, as an error if it is a stamp file that may have
+/// events of the slice. Also puts the time at which each source was closed in its last summary.
 void check_rotated_series(std::span<const IdentifiedInput> inputs);
 
 /// Places the events from before a writer's first time. They are where its publisher has

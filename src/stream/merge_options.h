@@ -8,6 +8,7 @@
 #include <string>
 
 #include "common/units.h"
+#include "stream/merge_problem.h"
 
 namespace curlew {
 
@@ -43,6 +44,8 @@ struct MergeOptions {
   bool keeps_served_bounds = false;
   /// Reading continues past damage, and the events after it are uncertain.
   bool salvages = false;
+  /// By MergeProblem: it is a warning instead of an error.
+  std::array<bool, kMergeProblemOptions.size()> accepts_problem{};
 };
 
 [[nodiscard]] inline std::int64_t subtract_saturating(std::int64_t time_ns,

@@ -16,10 +16,6 @@ std::vector<std::string> list_warnings(const SourceSummary& source) {
     warnings.push_back(fmt::format("{}: {} events were out of order, by up to {} ns", source.name,
                                    source.reordered_count, source.max_disorder_ns));
   }
-  if (source.refused_event_count > 0) {
-    warnings.push_back(fmt::format("{}: the writer refused {} events because its buffer was full",
-                                   source.name, source.refused_event_count));
-  }
   return warnings;
 }
 
@@ -45,6 +41,7 @@ std::vector<SourceTotals> sum_by_source(const MergeSummary& summary) {
     sums.source = file.source;
     sums.host_name = file.host_name.empty() ? sums.host_name : file.host_name;
     sums.boot_id = file.boot_id.empty() ? sums.boot_id : file.boot_id;
+    sums.closed_ns = file.closed_ns;
     sums.event_count += file.event_count;
     sums.unsynchronized_count += file.unsynchronized_count;
     sums.estimated_count += file.estimated_count;
@@ -113,6 +110,7 @@ std::string format_summary_json(const MergeSummary& summary) {
                                {"estimated_count", source.estimated_count},
                                {"reordered_count", source.reordered_count},
                                {"refused_event_count", source.refused_event_count},
+                               {"closed_ns", source.closed_ns ? Json(*source.closed_ns) : Json()},
                                {"defect", join_messages(errors)},
                                {"warning", join_messages(warnings)}});
   }

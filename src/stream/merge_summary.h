@@ -35,6 +35,8 @@ struct SourceSummary {
   /// This or `page_id` identifies the page; see StampFileMetadata::mask_page_id().
   std::uint32_t unmasked_page_id = 0;
   std::uint64_t refused_event_count = 0;
+  /// Of the last file of a source, if its writer closed it: the last time that it covers.
+  std::optional<std::int64_t> closed_ns;
 
   /// The first defect, with its position. Empty if none.
   std::string defect;

@@ -52,6 +52,11 @@ class RecordStampReader final : public StampReader {
     return origin;
   }
 
+  [[nodiscard]] bool has_reached_truncation() const override {
+    return !has_end_record_ &&
+           get_record_offset(version_, record_index_ + 1) > get_file().get_size();
+  }
+
   [[nodiscard]] bool contains_time() const override { return scan_first_time_ns().has_value(); }
 
   [[nodiscard]] bool starts_without_time() const override {
@@ -242,7 +247,7 @@ class RecordStampReader final : public StampReader {
   [[gnu::flatten]] Result<bool> read_records(EventBatch& batch, std::uint64_t max_record_count) {
     if (record_index_ >= end_index_) {
       if (!has_end_record_) {
-        warn_of_unread_truncation();
+        report_unread_truncation(TimeSlice::kMinNs);
       }
       return false;
     }

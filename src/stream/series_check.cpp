@@ -92,13 +92,49 @@ struct NumberedInput {
   const IdentifiedInput* input;
 };
 
+std::optional<std::int64_t> find_end_time_ns(const IdentifiedInput& input, FileEnd end) {
+  return input.reader->read_end_time_ns(end).value_or(std::nullopt);
+}
+
+/// Reports `cause` for `input`. The missing files follow `previous` and precede `next`, each of
+/// which may be null. Only the names of captures show that, so they give a warning.
+void report_missing_files(const IdentifiedInput& input, const IdentifiedInput* previous,
+                          const IdentifiedInput* next, std::string_view cause) {
+  // Covers the disorder of a writer's events.
+  constexpr std::uint64_t kMarginNs = 1'000'000'000;
+  const TimeSlice& slice = input.reader->get_options().slice;
+  bool is_outside_slice = input.origin.capture_start_ns.has_value();
+  if (!is_outside_slice && previous != nullptr && slice.last_ns != TimeSlice::kMaxNs) {
+    is_outside_slice =
+        slice.last_ns <
+        (previous->origin.watermark_ns != stamp_format::kNoTimeNs
+             ? previous->origin.watermark_ns
+             : subtract_saturating(
+                   find_end_time_ns(*previous, FileEnd::kLast).value_or(TimeSlice::kMinNs),
+                   kMarginNs));
+  }
+  if (!is_outside_slice && next != nullptr && slice.first_ns != TimeSlice::kMinNs) {
+    is_outside_slice =
+        slice.first_ns >
+        add_saturating(find_end_time_ns(*next, FileEnd::kFirst).value_or(TimeSlice::kMaxNs),
+                       kMarginNs);
+  }
+  if (is_outside_slice) {
+    input.add_warning(cause);
+  } else {
+    input.reader->report_problem(MergeProblem::kMissingFile,
+                                 fmt::format("{}: {}", input.get_path(), cause));
+  }
+}
+
 void check_file_number(const NumberedInput& previous, const NumberedInput& current) {
   if (current.index == previous.index) {
     current.input->add_warning(
         fmt::format("the input {} has the same file number, so the output may have events twice",
                     previous.input->get_path()));
   } else if (current.index != previous.index + 1) {
-    current.input->add_warning(
+    report_missing_files(
+        *current.input, previous.input, current.input,
         fmt::format("the output lacks the events of {} rotated file(s) between {} and this file",
                     current.index - previous.index - 1, previous.input->get_path()));
   }
@@ -107,8 +143,9 @@ void check_file_number(const NumberedInput& previous, const NumberedInput& curre
 /// `series` is sorted, and its files should have the indices in [start_index, end_index).
 void check_file_numbers(std::span<const NumberedInput> series, std::uint64_t start_index,
                         std::uint64_t end_index) {
-  if (series.front().index > start_index) {
-    series.front().input->add_warning(
+  if (const IdentifiedInput* first = series.front().input; series.front().index > start_index) {
+    report_missing_files(
+        *first, nullptr, first,
         fmt::format("the output lacks the events of {} rotated file(s) before this file",
                     series.front().index - start_index));
   }
@@ -116,9 +153,36 @@ void check_file_numbers(std::span<const NumberedInput> series, std::uint64_t sta
     check_file_number(series[index - 1], series[index]);
   }
   if (const std::uint64_t next_index = series.back().index + 1; end_index > next_index) {
-    series.back().input->add_warning(
+    const IdentifiedInput* last = series.back().input;
+    report_missing_files(
+        *last, last, nullptr,
         fmt::format("the output lacks the events of {} rotated file(s) after this file",
                     end_index - next_index));
+  }
+}
+
+/// Each start of dumpcap reuses the numbers, so another run can have the number of a missing file.
+/// `series` is sorted by number.
+void check_capture_runs(const std::vector<NumberedInput>& series) {
+  if (std::ranges::adjacent_find(series, {}, &NumberedInput::index) == series.end() ||
+      std::ranges::any_of(series, [](const NumberedInput& numbered) {
+        return numbered.input->origin.last_packet.end_offset == 0;  // It has no time.
+      })) {
+    return;
+  }
+  std::vector<NumberedInput> by_time = series;
+  std::ranges::stable_sort(by_time, {}, [](const NumberedInput& numbered) {
+    return numbered.input->origin.capture_start_ns;
+  });
+  std::multiset<std::uint64_t> next_numbers;  // Of each run so far.
+  for (const auto& [number, input] : by_time) {
+    if (const auto run = next_numbers.find(number); run != next_numbers.end()) {
+      next_numbers.erase(run);
+    } else if (number > 1 &&
+               std::ranges::binary_search(series, number - 1, {}, &NumberedInput::index)) {
+      input->add_warning("the output lacks the events of this run's previous rotated file");
+    }
+    next_numbers.insert(number + 1);
   }
 }
 
@@ -152,6 +216,7 @@ void check_capture_series(const std::string& series_name, std::vector<NumberedIn
                           DirectoryIndex& directories) {
   std::uint64_t start_index = 0;
   if (parse_capture_name(series.front().input->get_path()).is_dated) {
+    check_capture_runs(series);
     const auto repeated = std::ranges::unique(series, {}, &NumberedInput::index);
     series.erase(repeated.begin(), repeated.end());
     start_index = directories.list_indices(series_name, true).contains(0) ? 0 : 1;
@@ -163,7 +228,7 @@ void check_capture_series(const std::string& series_name, std::vector<NumberedIn
   }
 }
 
-/// Warns of each writer that was never closed, and whose successor took its next file number.
+/// Reports each writer that was never closed, and whose successor took its next file number.
 void check_restarts(std::span<const NumberedInput> series) {
   std::set<std::string_view> later_writer_keys;
   for (std::size_t index = series.size() - 1; index > 0; --index) {
@@ -174,10 +239,11 @@ void check_restarts(std::span<const NumberedInput> series) {
     if (input.origin.is_series_continued &&
         !later_writer_keys.contains(input.origin.series_writer_key) && !next_key.empty() &&
         series[index].index == series[index - 1].index + 1) {
-      input.add_warning(fmt::format(
-          "the writer was still running after this file, so the output lacks any later events from "
-          "before its restart in {}",
-          series[index].input->get_path()));
+      report_missing_files(input, &input, series[index].input,
+                           fmt::format("the writer was still running after this file, so the "
+                                       "output lacks any later events from "
+                                       "before its restart in {}",
+                                       series[index].input->get_path()));
     }
   }
 }
@@ -197,7 +263,8 @@ void check_stamp_series(std::span<const NumberedInput> series, DirectoryIndex& d
   const IdentifiedInput& last = *series.back().input;
   const std::uint64_t next_index = series.back().index + 1;
   if (end_index <= next_index && last.origin.is_series_continued) {
-    last.add_warning(
+    report_missing_files(
+        last, &last, nullptr,
         "the writer was still running after this file, so the output lacks the events of any later "
         "rotated file");
   }
@@ -222,6 +289,18 @@ void check_rotated_series(std::span<const IdentifiedInput> inputs) {
       all_series[position.series_name].push_back({position.index, &input});
     } else if (input.origin.file_number) {
       all_series[input.origin.source].push_back({*input.origin.file_number, &input});
+    }
+  }
+  for (std::size_t index = 0; index < inputs.size(); ++index) {
+    const IdentifiedInput& input = inputs[index];
+    if (input.origin.is_series_closed &&
+        (index + 1 == inputs.size() || inputs[index + 1].origin.source != input.origin.source)) {
+      const std::int64_t time_ns =
+          std::max(input.origin.watermark_ns,
+                   find_end_time_ns(input, FileEnd::kLast).value_or(stamp_format::kNoTimeNs));
+      if (time_ns != stamp_format::kNoTimeNs) {
+        input.reader->get_summary().closed_ns = time_ns;
+      }
     }
   }
   DirectoryIndex directories;

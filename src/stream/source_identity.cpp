@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 #include <numeric>
+#include <set>
 #include <span>
 #include <tuple>
 
@@ -12,6 +13,28 @@
 
 namespace curlew {
 namespace {
+
+/// Two directories can have one series identifier, as the roots of two volumes do. Two writers with
+/// one file number show that, and their series are then connected only by writer and by name.
+void separate_colliding_series(std::span<IdentifiedInput> inputs) {
+  std::map<std::pair<std::string, std::uint64_t>, std::string> writers_by_file;
+  std::set<std::string> colliding_keys;
+  for (const IdentifiedInput& input : inputs) {
+    const InputOrigin& origin = input.origin;
+    if (origin.file_number && !origin.writer_key.empty() && origin.successor_key.empty() &&
+        writers_by_file
+                .emplace(std::pair(origin.writer_key, *origin.file_number),
+                         origin.series_writer_key)
+                .first->second != origin.series_writer_key) {
+      colliding_keys.insert(origin.writer_key);
+    }
+  }
+  for (IdentifiedInput& input : inputs) {
+    if (colliding_keys.contains(input.origin.writer_key)) {
+      input.origin.writer_key = input.origin.series_writer_key;
+    }
+  }
+}
 
 /// Gives one name to a writer whose files were renamed, or moved to several directories.
 /// Inputs are connected by a writer, its restart or a source name, and take the name of the first
@@ -64,6 +87,7 @@ Result<> identify_sources(std::vector<std::unique_ptr<StampReader>>& readers) {
     inputs.push_back({std::move(readers[index]), std::move(origin)});
     inputs.back().capture_order = get_capture_order(inputs.back());
   }
+  separate_colliding_series(inputs);
   unify_source_names(inputs);
   std::ranges::sort(inputs, {}, [](const IdentifiedInput& input) {
     return std::tie(input.origin.source, input.origin.file_number, input.capture_order,

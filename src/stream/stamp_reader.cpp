@@ -71,7 +71,7 @@ Result<bool> StampReader::read_refined_events(EventBatch& batch, std::size_t byt
   Result<bool> has_more = read_events(batch, byte_count);
   if (refiner_) {
     const auto events = std::span(batch.events).subspan(previous_count);
-    refiner_->refine_events(events);
+    refiner_->refine_events(events, options_.slice);
     std::tie(summary_.max_earliest_distance_ns, summary_.max_latest_distance_ns) =
         previous_distances;
     for (const StampedEvent& event : events) {
@@ -94,16 +94,45 @@ Result<> StampReader::salvage_after(const Error& defect) {
   return {};
 }
 
-void StampReader::warn_of_unread_truncation() {
-  summary_.warnings.push_back(fmt::format(
-      "{}: the end record is missing: the file is truncated or still being written, so the slice "
-      "lacks any of its events that were appended late",
-      file_.get_path()));
+void StampReader::report_problem(MergeProblem problem, const std::string& message) {
+  if (const auto index = static_cast<std::size_t>(problem); options_.accepts_problem.at(index)) {
+    summary_.warnings.push_back(message);
+  } else {
+    summary_.errors.push_back(
+        fmt::format("{}; {} accepts that", message, kMergeProblemOptions.at(index)));
+  }
+}
+
+void StampReader::report_unread_truncation(std::int64_t min_missing_time_ns) {
+  const std::string cause = fmt::format(
+      "{}: the end record is missing: the file is truncated or still being written", summary_.name);
+  if (options_.slice.last_ns >= min_missing_time_ns) {
+    report_problem(MergeProblem::kTruncation, cause + ", so the slice may lack its later events");
+  } else {
+    summary_.warnings.push_back(cause +
+                                ", so the slice lacks any of its events that are appended late");
+  }
 }
 
 void StampReader::record_end(const std::string& defect) {
   if (refiner_) {
     refiner_->add_warnings(summary_);
+    if (const std::uint64_t count = refiner_->get_contradicted_count(); count != 0) {
+      report_problem(MergeProblem::kContradiction,
+                     fmt::format("{}: the history contradicts {} stamps, so their times and "
+                                 "intervals may be wrong",
+                                 summary_.name, count));
+    }
+  }
+  if (summary_.refused_event_count != 0) {
+    report_problem(MergeProblem::kRefusedEvents,
+                   fmt::format("{}: the writer refused {} events because its buffer was full",
+                               summary_.name, summary_.refused_event_count));
+  }
+  if (options_.accepts_problem.at(static_cast<std::size_t>(MergeProblem::kTruncation)) &&
+      !defect.empty() && file_.get_defect().empty() && has_reached_truncation()) {
+    report_problem(MergeProblem::kTruncation, defect);
+    return;
   }
   // A defect of the compression also ends the decoded bytes early, or damages salvaged ones.
   const bool is_compression_cause =

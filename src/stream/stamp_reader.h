@@ -35,6 +35,9 @@ struct InputOrigin {
   bool is_series_continued = false;  ///< The writer was not closed when it finished the file.
   stamp_format::ReferencePoint first_estimate;  ///< Of the writer, if it had one by the file's end.
   stamp_format::Placement placement;            ///< From the publisher of the file's directory.
+  /// The file's last watermark. No later event of its writer is expected before it.
+  std::int64_t watermark_ns = stamp_format::kNoTimeNs;
+  bool is_series_closed = false;  ///< The file has its writer's last block.
   /// Of a capture: the time of its first packet.
   std::optional<std::int64_t> capture_start_ns;
   ByteRange
@@ -121,10 +124,14 @@ class StampReader {
   /// Returns whether an event can have StampedEvent::get_interface_bits().
   [[nodiscard]] virtual bool has_interfaces() const { return false; }
 
+  /// Adds an error to the summary, or a warning if the options accept `problem`.
+  void report_problem(MergeProblem problem, const std::string& message);
+
   /// Puts the cause of the input's end in the summary. `defect` is empty if the reader found none.
   void record_end(const std::string& defect);
 
   [[nodiscard]] const InputFile& get_file() const { return file_; }
+  [[nodiscard]] const MergeOptions& get_options() const { return options_; }
   [[nodiscard]] SourceSummary& get_summary() { return summary_; }
   [[nodiscard]] const SourceSummary& get_summary() const { return summary_; }
   /// These return the last and the largest sort key of the decoded events.
@@ -132,6 +139,8 @@ class StampReader {
   [[nodiscard]] std::int64_t get_max_time_ns() const { return max_time_ns_; }
 
  protected:
+  /// Returns whether every whole record or block of a file without its last one has been read.
+  [[nodiscard]] virtual bool has_reached_truncation() const { return false; }
   [[nodiscard]] virtual bool has_packed_format() const { return false; }
   /// As read_packed_events(). No event may precede get_max_time_ns().
   [[nodiscard]] virtual std::optional<stamp_format::DecodedSummary> decode_packed_events(
@@ -140,7 +149,6 @@ class StampReader {
   }
 
   [[nodiscard]] InputFile& get_input() { return file_; }
-  [[nodiscard]] const MergeOptions& get_options() const { return options_; }
   [[nodiscard]] std::int64_t get_initial_time_ns() const { return initial_time_ns_; }
 
   [[nodiscard]] static bool is_valid_stamp(const Stamp& stamp) {
@@ -182,7 +190,8 @@ class StampReader {
   [[nodiscard]] Result<> salvage_after(const Error& defect);
   /// Call if a slice ends before the point at which the input is truncated. The lost end can have
   /// an event that is later than any before it, and so belongs in the slice.
-  void warn_of_unread_truncation();
+  /// Such an event is expected only from `min_missing_time_ns` on.
+  void report_unread_truncation(std::int64_t min_missing_time_ns);
   /// Call before appending an event whose last byte was just read.
   void check_salvaged_bytes() { summary_.is_salvaged |= file_.is_salvaging(); }
 

@@ -135,7 +135,7 @@ TEST_F(DamagedStampsTest, EverySliceReportsATruncation) {
     paths = {directory.write_file("feed", contents.substr(0, contents.size() / 2))};
     merge_files({.slice = {.last_ns = 10'000}});
     EXPECT_EQ(summary.sources[0].defect, "");
-    EXPECT_THAT(summary.sources[0].warnings, testing::ElementsAre(testing::HasSubstr("truncated")));
+    EXPECT_THAT(summary.sources[0].errors, testing::ElementsAre(testing::HasSubstr("truncated")));
     merge_files({.slice = {.first_ns = 10'001}});
     EXPECT_THAT(summary.sources[0].defect, testing::HasSubstr("truncated"));
   }

@@ -162,8 +162,8 @@ def test_source_is_the_writer_in_every_output(tmp_path: Path, release: str) -> N
 def test_reports_missing_and_copied_files(tmp_path: Path, release: str) -> None:
     paths = write_series(tmp_path / "feed.stamps", release, 1, 2, 3, 4)
     result = run_program("curlewctl", "merge", paths[0], paths[3])
-    assert result.returncode == 0
-    assert f"warning: {paths[3]}: the output lacks the events of 2 rotated" in result.stderr
+    assert result.returncode == 2
+    assert f"error: {paths[3]}: the output lacks the events of 2 rotated" in result.stderr
     (tmp_path / "spare").write_bytes(paths[1].read_bytes())
     result = run_program("curlewctl", "merge", *paths, tmp_path / "spare")
     assert f"a copy of the input {paths[1]}" in result.stderr
@@ -173,9 +173,14 @@ def test_reports_missing_and_copied_files(tmp_path: Path, release: str) -> None:
 
 
 def list_warnings(*paths: Path) -> list[str]:
-    result = run_program("curlewctl", "merge", *paths)
+    """Each warning is an error unless an option accepts it."""
+    result = run_program("curlewctl", "merge", "--accept-missing-files", *paths)
     assert result.returncode == 0
-    return [line for line in result.stderr.splitlines() if line.startswith("warning")]
+    warnings = [line for line in result.stderr.splitlines() if line.startswith("warning")]
+    strict = run_program("curlewctl", "merge", *paths)
+    assert (strict.returncode, strict.stdout) == (2 if warnings else 0, result.stdout)
+    assert strict.stderr.count("; --accept-missing-files accepts that") == len(warnings)
+    return warnings
 
 
 @pytest.mark.parametrize("release", ["current", "0.5.0", "0.2.0"])

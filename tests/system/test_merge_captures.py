@@ -304,6 +304,18 @@ def test_restarts_of_dumpcap_share_one_check_of_the_numbers(
     assert errors.count("warning") == len(expected)
 
 
+@pytest.mark.parametrize("omitted_index", [1, 2, 4, 5])
+def test_other_run_of_dumpcap_does_not_hide_a_missing_file(
+    tmp_path: Path, omitted_index: int
+) -> None:
+    files = [(number, f"08000{index}") for index, number in enumerate([1, 2, 3, 4, 1, 2, 3])]
+    names = write_dumpcap_files(tmp_path, files)
+    del names[omitted_index]
+    errors = run_merge(tmp_path, *names).stderr
+    assert f"{names[omitted_index]}: the output lacks the events of this run's previous" in errors
+    assert errors.count("warning") == 1
+
+
 def test_end_of_daylight_saving_time_starts_no_run(tmp_path: Path) -> None:
     names = write_dumpcap_files(tmp_path, [(1, "015958"), (2, "015959"), (3, "010000")])
     assert "warning" not in run_merge(tmp_path, *names).stderr

@@ -203,5 +203,5 @@ def test_copied_directory_starts_another_series(tmp_path: Path) -> None:
     write_rotated_stamps(tmp_path / "a/feed.stamps", 1)[0].unlink()
     shutil.copytree(tmp_path / "a", tmp_path / "b")  # With the extended attributes.
     paths = [write_rotated_stamps(tmp_path / name / "feed.stamps", 2)[0] for name in "ab"]
-    result = run_program("curlewctl", "merge", "--json", *paths)
+    result = run_program("curlewctl", "merge", "--json", "--accept-missing-files", *paths)
     assert (result.returncode, len(json.loads(result.stderr)["sources"])) == (0, 2)

@@ -51,7 +51,7 @@ append_event(50)
 
 
 @pytest.mark.parametrize(
-    ("indices", "expected_warning"),
+    ("indices", "expected_error"),
     [
         ([0, 1, 2], None),
         ([0, 2], "1 rotated file(s) between"),
@@ -60,7 +60,7 @@ append_event(50)
     ],
 )
 def test_reports_exactly_the_missing_files_of_a_series(
-    tmp_path: Path, indices: list[int], expected_warning: str | None
+    tmp_path: Path, indices: list[int], expected_error: str | None
 ) -> None:
     script = """
 writer = curlew.StampWriter("feed", max_file_size=168)
@@ -69,9 +69,9 @@ for event_id in range(3):
 """
     run_script(tmp_path, script)
     result = merge_pipes(*(tmp_path / f"feed.{index:08}" for index in indices))
-    warnings = [line for line in result.stderr.splitlines() if line.startswith("warning")]
-    assert (result.returncode, len(warnings)) == (0, 1 if expected_warning else 0)
-    assert all(expected_warning in warning for warning in warnings)
+    errors = [line for line in result.stderr.splitlines() if line.startswith("error")]
+    assert (result.returncode, len(errors)) == ((2, 1) if expected_error else (0, 0))
+    assert all(expected_error in error for error in errors)
 
 
 def test_reports_an_unfinished_copy_that_starts_with_unsynchronized_events(tmp_path: Path) -> None:

@@ -30,7 +30,7 @@ def test_restart_does_not_hide_a_lost_file(
     paths = write_rotated_stamps(tmp_path / "feed", 3)
     assert paths == [first_path, lost_path]
     result = run_program("curlewctl", "merge", *paths)
-    assert result.returncode == 0
+    assert result.returncode == 2
     assert f"{first_path}: the writer was still running" in result.stderr
 
 

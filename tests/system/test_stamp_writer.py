@@ -31,9 +31,9 @@ def expect_close_error(error_number):
 """
 
 
-def merge_event_ids(*paths: Path) -> tuple[list[int], bool]:
+def merge_event_ids(*arguments: Path | str) -> tuple[list[int], bool]:
     """Returns the identifiers, and whether the files are complete."""
-    result = run_program("curlewctl", "merge", *paths)
+    result = run_program("curlewctl", "merge", *arguments)
     event_ids = [int(row.split(",")[3]) for row in result.stdout.splitlines()[1:]]
     return event_ids, result.returncode == 0
 

@@ -184,7 +184,7 @@ def check_confirmed_events(directory: Path, confirmed_count: int) -> None:
     assert len(event_ids) >= confirmed_count > 0
     assert event_ids == list(range(len(event_ids)))
     finished_paths = list(directory.glob("*[0-9].stamps"))
-    assert not finished_paths or merge_event_ids(*finished_paths)[1]
+    assert not finished_paths or merge_event_ids("--accept-missing-files", *finished_paths)[1]
     assert not is_complete or not list(directory.glob("*.open.stamps"))
 
 
@@ -247,7 +247,7 @@ def test_power_loss_on_ext4_under_load_loses_no_confirmed_event(
         contents = recovered_contents.get(path.name.split(".")[1], b"")
         assert contents.startswith(read_synced_bytes(path)), path.name
     finished_paths = [path for path in recovered_paths if ".open" not in path.name]
-    finished_ids, is_complete = merge_event_ids(*finished_paths)
+    finished_ids, is_complete = merge_event_ids("--accept-missing-files", *finished_paths)
     assert is_complete
     assert finished_ids == list(range(len(finished_ids)))
     assert merge_event_ids(*recovered_paths)[0][: len(finished_ids)] == finished_ids

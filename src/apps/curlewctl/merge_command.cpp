@@ -240,6 +240,14 @@ void add_merge_command(Command& program, const GlobalOptions& global) {
                    "Write npy records of 64 bytes, with the estimates of unsynchronized events");
   command.add_flag("--salvage", arguments.options.salvages,
                    "Read past damage in an input, and output the rest of it as uncertain");
+  constexpr auto kProblemDescriptions = std::to_array<const char*>(
+      {"Only warn if a rotated stamp file is missing", "Only warn if a writer has refused events",
+       "Only warn if a stamp file is truncated or still being written",
+       "Only warn if a host's history contradicts its stamps"});
+  for (std::size_t index = 0; index < kMergeProblemOptions.size(); ++index) {
+    command.add_flag(std::string(kMergeProblemOptions.at(index)),
+                     arguments.options.accepts_problem.at(index), kProblemDescriptions.at(index));
+  }
   command.add_option("--max-bound", arguments.options.max_bound,
                      "Widest bound to expect in stamps that do not come from Curlew (default 1ms)");
   command.add_option("--max-disorder", arguments.options.max_disorder,
