@@ -80,7 +80,7 @@ create_data_directory() {
   printf '%s\n' "local all postgres trust" "hostssl curlew curlew all scram-sha-256" >data.new/pg_hba.conf
   "$programs/initdb" --sync-only -D data.new
   mv data.new data
-  sync . ..
+  sync .
 }
 
 start_server() {
@@ -108,7 +108,7 @@ exec_in_store() {
 }
 
 prepare_store_directory() {
-  mkdir -p "$store_directory" &&
+  mkdir -p "$store_directory" && sync "$store_directory/.." &&
     { ((EUID != 0)) || chown nobody:nogroup "$store_directory/."; } &&
     flock --verbose --nonblock "$store_directory" rm -rf "$store_directory/data.new" >/dev/null
 }

@@ -15,4 +15,5 @@ proportional positions only if a group would be empty, so other runs score as be
 **Cost.** `storm` needs 7 hosts, `demo` 5 and `twelve-sites` 14.
 
 A repeated event that starts in the warmup is split there, and its later occurrences are scaled like single events. The run is refused if an occurrence is still
-lost, if the minimum downtime of 5 s joins two of them, or if the result is no valid scenario.
+lost, if the minimum downtime of 5 s joins two downtimes of one machine, or if the result is no valid scenario.
+A shorter fault can still be harmless where the full one is not. Shortening them is what the option asks for.

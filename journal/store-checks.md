@@ -17,7 +17,10 @@
 The file by itself is inconsistent during a checkpoint, so it is evidence only if it passes its own integrity check.
 
 A bad frame is damage if a commit frame follows it, and then a frame whose checksum continues that commit's. A torn write cannot give that,
-because a transaction starts only after the previous one is durable. Damage in the last transaction has the bytes of a torn write, and has no fix with one store.
+because a transaction starts only after the previous one is durable. The commit field of a bad frame whose header lies in two sectors does not count.
+
+Damage in the last transaction has the bytes of a torn write. Only the `-shm` index tells them apart, because SQLite raises its count after the sync. So a process reads
+that index before its first connection would reset it. After a power loss the index can be older, and the two cases then give the same files.
 
 A writer also compares the valid frames on the disk with the count in the shared index. That closes the case which
 [the rewrite of the log](bug-sqlite-log-hole-after-failed-fsync.md) had left open.

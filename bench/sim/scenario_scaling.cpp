@@ -69,8 +69,35 @@ std::size_t count_occurrences(const Scenario& scenario) {
   return count;
 }
 
-bool has_joined_downtimes(const Event& event) {
-  return event.requires_duration() && event.count > 1 && event.duration >= event.every;
+/// Counts the downtimes that start before an earlier one of the same machine has ended.
+std::size_t count_joined_downtimes(const Scenario& scenario) {
+  std::size_t joined_count = 0;
+  const auto add_machine = [&](const auto& is_selected) {
+    std::vector<TimeSpan> spans;
+    for (const Event& event : scenario.events) {
+      for (std::size_t index = 0;
+           event.requires_duration() && is_selected(event) && index < event.count; ++index) {
+        spans.push_back(event.get_occurrence(index));
+      }
+    }
+    std::ranges::sort(spans, {}, &TimeSpan::start);
+    ScenarioTime end = ScenarioTime::min();
+    for (const TimeSpan& span : spans) {
+      joined_count += span.start <= end && span.start < scenario.duration ? 1 : 0;
+      end = std::max(end, span.end);
+    }
+  };
+  for (const std::size_t host_index : list_group_boundaries(scenario)) {
+    if (host_index < scenario.get_host_count()) {
+      add_machine([&](const Event& event) { return scenario.is_host_selected(event, host_index); });
+    }
+  }
+  for (std::size_t index = 0; index < scenario.servers.size(); ++index) {
+    add_machine([index](const Event& event) {
+      return std::ranges::count(event.relay_indexes, index) != 0;
+    });
+  }
+  return joined_count;
 }
 
 }  // namespace
@@ -156,9 +183,8 @@ Result<> check_scaled_duration(const Scenario& original, const Scenario& scaled)
     return make_input_error("it leaves {} of the {} occurrences of the events",
                             count_occurrences(scaled), count_occurrences(original));
   }
-  if (std::ranges::any_of(scaled.events, has_joined_downtimes) &&
-      std::ranges::none_of(original.events, has_joined_downtimes)) {
-    return make_input_error("it joins the downtimes of a repeated event");
+  if (count_joined_downtimes(scaled) > count_joined_downtimes(original)) {
+    return make_input_error("it joins the downtimes of a machine, which are not cut below 5 s");
   }
   return parse_scenario(format_scenario(scaled), "the scaled scenario").map([](const auto&) {});
 }

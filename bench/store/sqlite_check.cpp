@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <map>
+#include <mutex>
 
 #include "bench/store/sqlite_log.h"
 #include "common/text.h"
@@ -93,6 +94,30 @@ bool has_sqlite_log(const std::filesystem::path& real_path) {
   std::error_code error;
   return !is_empty(get_sqlite_log_path(real_path), error) &&
          error != std::errc::no_such_file_or_directory;
+}
+
+Result<std::shared_ptr<const void>> register_sqlite_connection(
+    const std::filesystem::path& real_path) {
+  struct Registration {
+    std::mutex mutex;
+    bool is_checked = false;
+  };
+  static std::mutex map_mutex;
+  static std::map<std::filesystem::path, std::weak_ptr<Registration>> registrations;
+  std::unique_lock map_lock(map_mutex);
+  std::erase_if(registrations, [](const auto& entry) { return entry.second.expired(); });
+  std::shared_ptr<Registration> registration = registrations[real_path].lock();
+  if (!registration) {
+    registrations[real_path] = registration = std::make_shared<Registration>();
+  }
+  map_lock.unlock();  // A stalled disk must not delay the other stores.
+  const std::scoped_lock lock(registration->mutex);
+  if (std::error_code error; !registration->is_checked && exists(real_path, error)) {
+    CURLEW_RETURN_IF_ERROR(
+        check_log_index(get_sqlite_log_path(real_path), real_path.string() + "-shm"));
+  }
+  registration->is_checked = true;
+  return registration;
 }
 
 Result<> check_sqlite_log(SqlConnection& connection, const std::filesystem::path& real_path) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <memory>
 #include <string>
 
 #include "bench/store/sql_connection.h"
@@ -17,6 +18,11 @@ namespace curlew {
 
 /// Is also true if the log's size cannot be read.
 [[nodiscard]] bool has_sqlite_log(const std::filesystem::path& real_path);
+
+/// Returns an object that every connection to `real_path` must keep until it has closed. The first
+/// connection resets the log's index, so this fails instead if that index shows a lost commit.
+[[nodiscard]] Result<std::shared_ptr<const void>> register_sqlite_connection(
+    const std::filesystem::path& real_path);
 
 /// Fails if the log hides a batch: one that the file at `real_path` has by itself and `connection`
 /// does not see, or one behind a damaged frame. Reads nothing if the log is empty.

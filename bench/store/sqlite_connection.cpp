@@ -14,6 +14,7 @@
 
 #include "bench/store/sqlite_check.h"
 #include "bench/store/sqlite_log.h"
+#include "bench/store/store_schema.h"
 
 namespace curlew {
 namespace {
@@ -40,6 +41,13 @@ tl::unexpected<Error> convert_exception(const SQLite::Exception& exception) {
     default:
       return make_failure("{}", exception.what());
   }
+}
+
+Error add_remedy(Error error) {
+  if (error.kind == ErrorKind::kBadInput) {
+    error.message += "; keep the file, and deliver to a new store";
+  }
+  return error;
 }
 
 void bind_parameter(SQLite::Statement& query, int index, const SqlParameter& parameter) {
@@ -90,6 +98,10 @@ constexpr const char* kPermitTruncatedFile = "PRAGMA writable_schema = ON";
 /// In WAL mode EXTRA equals FULL, which synchronizes the log before a commit returns. Where WAL is
 /// unavailable, SQLite keeps its rollback journal without an error, and that needs EXTRA.
 constexpr const char* kRequireDurableCommits = "PRAGMA synchronous = EXTRA";
+
+/// Fails with SQLITE_BUSY beside another connection.
+constexpr const char* kLockIfLast =
+    "PRAGMA busy_timeout = 0; PRAGMA locking_mode = EXCLUSIVE; BEGIN IMMEDIATE; ROLLBACK";
 
 /// Writes each byte of `path` again, and synchronizes it. Returns false with `errno` set.
 bool rewrite_file(const char* path) {
@@ -148,8 +160,10 @@ class SqliteConnection final : public SqlConnection {
  public:
   // The "./" prefix makes ":memory:" and "file:..." ordinary file names. A reader also asks for
   // write permission, which it needs to remove the log files when it closes the database.
-  SqliteConnection(const std::filesystem::path& path, StoreAccess access)
-      : database_(
+  SqliteConnection(const std::filesystem::path& path, StoreAccess access,
+                   std::shared_ptr<const void> registration)
+      : registration_(std::move(registration)),
+        database_(
             ("." / path).string(),
             SQLite::OPEN_READWRITE | (access == StoreAccess::kWrite ? SQLite::OPEN_CREATE : 0),
             kBusyTimeoutMilliseconds),
@@ -172,9 +186,13 @@ class SqliteConnection final : public SqlConnection {
     try {
       if (is_unchecked_ && has_sqlite_log(get_path())) {
         database_.exec(kRequireDurableCommits);
-        database_.exec("PRAGMA busy_timeout = 0; PRAGMA locking_mode = EXCLUSIVE");
-        database_.exec("BEGIN IMMEDIATE; ROLLBACK");
-        std::ignore = check_integrity().and_then([this] { return permit_checkpoints(); });
+        // The check takes long, so it runs between the two locks.
+        database_.exec(kLockIfLast);
+        database_.exec("PRAGMA locking_mode = NORMAL; PRAGMA schema_version");
+        if (check_integrity()) {
+          database_.exec(kLockIfLast);
+          std::ignore = permit_checkpoints();
+        }
       } else if (is_unchecked_) {
         std::ignore = permit_checkpoints();
       }
@@ -184,12 +202,8 @@ class SqliteConnection final : public SqlConnection {
   }
 
   Result<> start_writing() {
-    if (Result<> integrity = check_integrity(); !integrity) {
-      if (integrity.error().kind == ErrorKind::kBadInput) {
-        integrity.error().message += "; keep the file, and deliver to a new store";
-      }
-      return integrity;
-    }
+    CURLEW_RETURN_IF_ERROR(check_integrity().map_error(add_remedy));
+    CURLEW_RETURN_IF_ERROR(detect_layout(*this, SqlDialect::kSqlite));
     CURLEW_RETURN_IF_ERROR(check_name());
     database_.exec("PRAGMA writable_schema = OFF");
     database_.exec(kRequireDurableCommits);
@@ -249,15 +263,12 @@ class SqliteConnection final : public SqlConnection {
 
   /// Returns the number of frames that the "-shm" file counts. Requires the write lock.
   std::uint32_t read_indexed_frame_count() {
-    // https://sqlite.org/walformat.html
     constexpr int kIndexRegionSize = 32768;
-    constexpr std::size_t kFrameCountWordIndex = 4;
     sqlite3_file* file = nullptr;
     sqlite3_file_control(database_.getHandle(), "main", SQLITE_FCNTL_FILE_POINTER, &file);
     volatile void* region = nullptr;
     file->pMethods->xShmMap(file, 0, kIndexRegionSize, 0, &region);
-    return region == nullptr ? 0
-                             : static_cast<volatile std::uint32_t*>(region)[kFrameCountWordIndex];
+    return region == nullptr ? 0 : static_cast<volatile LogIndexHeader*>(region)->frame_count;
   }
 
   std::vector<SqlRow> fetch_rows(const SqlStatement& statement) {
@@ -285,11 +296,7 @@ class SqliteConnection final : public SqlConnection {
     }
     // The pages may have left the cache since another process has recovered them.
     CURLEW_ASSIGN_OR_RETURN(const LogSummary summary, summarize_log(path));
-    if (const std::uint32_t count = read_indexed_frame_count(); summary.valid_frame_count < count) {
-      return make_failure("{} has only {} valid frames of {}; close the programs that use the file",
-                          path.string(), summary.valid_frame_count, count);
-    }
-    return {};
+    return check_frame_count(path, summary, read_indexed_frame_count());
   }
 
   Result<> permit_checkpoints() {
@@ -304,6 +311,7 @@ class SqliteConnection final : public SqlConnection {
     return {};
   }
 
+  std::shared_ptr<const void> registration_;
   SQLite::Database database_;
   bool is_writer_ = false;
   bool is_unchecked_ = false;  ///< It can write, but does not checkpoint when it closes.
@@ -336,18 +344,26 @@ class SqliteReader final : public SqlConnection {
                         kMaxReadAttemptCount);
   }
 
-  Result<> check_integrity() override { return check_sqlite_file(*this, real_path_); }
-  Result<> check_log() override { return check_sqlite_log(*this, real_path_); }
+  Result<> check_integrity() override {
+    return check_sqlite_file(*this, real_path_).and_then([this] { return index_check_; });
+  }
+  Result<> check_log() override {
+    return check_sqlite_log(*this, real_path_).and_then([this] { return index_check_; });
+  }
 
  private:
   Result<std::vector<SqlRow>> attempt_query(const SqlStatement& statement) {
     try {
       if (!connection_) {
         file_state_ = read_database_file_state(real_path_);
-        read_only_uri_ = format_read_only_uri(real_path_, file_state_);
-        connection_ = read_only_uri_
-                          ? std::make_unique<SqliteConnection>(*read_only_uri_)
-                          : std::make_unique<SqliteConnection>(real_path_, StoreAccess::kRead);
+        const auto registration = register_sqlite_connection(real_path_);
+        index_check_ = registration.map([](const auto&) {});
+        // Without a lock, the connection leaves the index as evidence for later commands.
+        read_only_uri_ = registration ? format_read_only_uri(real_path_, file_state_)
+                                      : format_sqlite_uri(real_path_) + "?vfs=unix-none";
+        connection_ = read_only_uri_ ? std::make_unique<SqliteConnection>(*read_only_uri_)
+                                     : std::make_unique<SqliteConnection>(
+                                           real_path_, StoreAccess::kRead, *registration);
       }
       return connection_->run_query(statement);
     } catch (const SQLite::Exception& exception) {
@@ -357,6 +373,7 @@ class SqliteReader final : public SqlConnection {
 
   std::filesystem::path real_path_;
   DatabaseFileState file_state_;
+  Result<> index_check_;
   /// Set if `connection_` takes no lock.
   std::optional<std::string> read_only_uri_;
   std::unique_ptr<SqliteConnection> connection_;
@@ -379,13 +396,16 @@ Result<std::unique_ptr<SqlConnection>> connect_to_sqlite(const std::filesystem::
                               std::generic_category().message(errno));
     }
   }
+  std::error_code error;
+  std::filesystem::path real_path = weakly_canonical(absolute(path, error), error);
+  real_path = error ? path : real_path;
   if (access == StoreAccess::kRead) {
-    std::error_code error;
-    const std::filesystem::path real_path = std::filesystem::canonical(path, error);
-    return std::make_unique<SqliteReader>(error ? path : real_path);
+    return std::make_unique<SqliteReader>(real_path);
   }
+  CURLEW_ASSIGN_OR_RETURN(auto registration,
+                          register_sqlite_connection(real_path).map_error(add_remedy));
   try {
-    auto connection = std::make_unique<SqliteConnection>(path, access);
+    auto connection = std::make_unique<SqliteConnection>(path, access, std::move(registration));
     CURLEW_RETURN_IF_ERROR(connection->start_writing());
     return connection;
   } catch (const SQLite::Exception& exception) {

@@ -5,6 +5,7 @@
 #include <array>
 #include <bit>
 #include <cstdio>
+#include <fstream>
 #include <memory>
 #include <span>
 #include <vector>
@@ -27,6 +28,7 @@ struct FrameHeader {
   WordPair checksum;
 };
 
+constexpr std::size_t kSectorSize = 512;
 constexpr std::uint32_t kMinPageSize = 512;
 constexpr std::uint32_t kMaxPageSize = 65536;
 constexpr std::uint32_t kDefaultPageSize = 4096;
@@ -55,7 +57,8 @@ LogSummary read_frames(FILE* file, const LogHeader& header) {
   const bool is_big_endian =
       is_header_valid ? has_big_endian_magic : std::endian::native == std::endian::big;
   std::vector<std::uint32_t> page((is_header_valid ? page_size : kDefaultPageSize) / 4);
-  LogSummary summary;
+  LogSummary summary{.salt = header.salt};
+  std::size_t offset = sizeof header;
   bool is_log_valid = is_header_valid;
   bool follows_hidden_commit = false;
   FrameHeader previous{.salt = header.salt, .checksum = header.checksum};
@@ -69,7 +72,10 @@ LogSummary read_frames(FILE* file, const LogHeader& header) {
     is_log_valid = is_log_valid && is_chained;
     summary.valid_frame_count += is_log_valid ? 1 : 0;
     summary.has_hidden_commits |= follows_hidden_commit && is_chained;
-    follows_hidden_commit = !is_log_valid && frame.fields[1] != 0;
+    // A header in two sectors can have the new checksum and the fields of an earlier log.
+    const bool may_be_torn = !is_chained && offset % kSectorSize + sizeof frame > kSectorSize;
+    follows_hidden_commit = !is_log_valid && frame.fields[1] != 0 && !may_be_torn;
+    offset += sizeof frame + 4 * page.size();
   }
   return summary;
 }
@@ -90,6 +96,37 @@ Result<LogSummary> summarize_log(const std::filesystem::path& path) {
     return make_errno_failure("cannot read {}", path.string());
   }
   return summary;
+}
+
+Result<> check_frame_count(const std::filesystem::path& log_path, const LogSummary& summary,
+                           std::uint32_t indexed_count) {
+  if (summary.valid_frame_count < indexed_count) {
+    return make_input_error(
+        "the file is damaged, which can hide batches: {} has only {} valid frames of {}",
+        log_path.string(), summary.valid_frame_count, indexed_count);
+  }
+  return {};
+}
+
+Result<> check_log_index(const std::filesystem::path& log_path,
+                         const std::filesystem::path& index_path) {
+  // The two copies differ during an update.
+  std::array<LogIndexHeader, 2> headers{};
+  std::ifstream index(index_path, std::ios::binary);
+  if (!index.read(reinterpret_cast<char*>(headers.data()), sizeof headers) ||
+      headers[0] != headers[1]) {
+    return {};
+  }
+  CURLEW_ASSIGN_OR_RETURN(const LogSummary summary, summarize_log(log_path));
+  if (summary.salt != headers[0].salt) {
+    return {};
+  }
+  // Another process may have started the log again while it was read.
+  CURLEW_ASSIGN_OR_RETURN(const LogSummary later, summary.valid_frame_count < headers[0].frame_count
+                                                      ? summarize_log(log_path)
+                                                      : summary);
+  return later.salt == summary.salt ? check_frame_count(log_path, later, headers[0].frame_count)
+                                    : Result<>{};
 }
 
 }  // namespace curlew

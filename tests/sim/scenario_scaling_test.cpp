@@ -114,6 +114,10 @@ TEST(ScenarioScalingTest, RefusesADurationThatJoinsDowntimes) {
   EXPECT_TRUE(check_scaled_duration(full, scale_duration(full, 10min)));
   EXPECT_THAT(check_scaled_duration(full, scale_duration(full, 1min)).error().message,
               testing::HasSubstr("joins the downtimes"));
+  full.events = {{.effect = Freeze{}, .at = 21min, .duration = 10s},
+                 {.effect = Restart{}, .at = 22min, .duration = 10s}};
+  EXPECT_TRUE(check_scaled_duration(full, scale_duration(full, 10min)));
+  EXPECT_FALSE(check_scaled_duration(full, scale_duration(full, 1min)));
 }
 
 }  // namespace

@@ -161,7 +161,8 @@ def test_route_floors_option_overrides_the_scenario(example_path: Path, tmp_path
     example_path.write_text("route_floors = true\n" + example_path.read_text())
     arguments = ("trace", example_path, "--host", 0)
     assert run_bench(tmp_path, *arguments).stdout != expected
-    assert run_bench(tmp_path, *arguments, "--route-floors=false").stdout == expected
+    rows = run_bench(tmp_path, *arguments, "--route-floors=false").stdout.splitlines()
+    assert rows == expected.splitlines()
 
 
 def test_replay_of_trace_matches_ground_truth(example_path: Path, tmp_path: Path) -> None:

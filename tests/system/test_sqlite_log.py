@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 from namespaces import requires_mount_namespace
-from programs import run_program
+from programs import build_command, run_program
 from recorded_runs import SYNTHETIC_BENCH, record_run, run_bench, show_run, start_recording
 
 BEGIN_READ = "BEGIN; SELECT count(*) FROM sqlite_master"
@@ -24,6 +24,13 @@ for version in range(300):
     database.execute(f"PRAGMA user_version = {version}")
 os._exit(0)
 """
+LEAVE_LARGE_TRANSACTION = """
+import os, sqlite3, sys
+database = sqlite3.connect(sys.argv[1])
+database.execute("CREATE TABLE filler AS SELECT zeroblob(1000000)")
+os._exit(0)
+"""
+FRAME_SIZE = 24 + 4096
 WRITER_COMMANDS = {
     "curlew-results.db": (SYNTHETIC_BENCH, "--run-id", "run"),
     "curlew-outbox-run-0.db": (SYNTHETIC_BENCH, "--run-id", "run", "--outbox-dir", "."),
@@ -113,15 +120,47 @@ def flip_bit(path: Path, offset: int) -> None:
 @pytest.mark.parametrize("offset", [0, 9, 17, 32 + 5, 32 + 9, 32 + 17, 200, 30_000])
 def test_damage_before_later_commits_of_the_log_is_reported(tmp_path: Path, offset: int) -> None:
     flip_bit(leave_log(tmp_path), offset)
+    (tmp_path / "curlew-results.db-shm").unlink()  # As after a power loss.
     check_commands_fail_and_change_nothing(tmp_path, "commits follow the bad frame")
 
 
 @pytest.mark.parametrize("frame_index", [-1, -2])
 def test_torn_last_transaction_is_no_damage(tmp_path: Path, frame_index: int) -> None:
     log_path = leave_log(tmp_path)
-    flip_bit(log_path, frame_index * (24 + 4096) + 100)
+    flip_bit(log_path, frame_index * FRAME_SIZE + 100)
+    (tmp_path / "curlew-results.db-shm").unlink()  # It would not count a torn transaction.
     run_bench(tmp_path, "results", "repair")
     assert not log_path.exists()
+
+
+def test_torn_frame_header_is_no_commit(tmp_path: Path) -> None:
+    path = tmp_path / "curlew-results.db"
+    record_run(tmp_path, "earlier")
+    run_program(sys.executable, "-c", LEAVE_LARGE_TRANSACTION, path).check_returncode()
+    offset = next(o for o in range(32, 10**6, FRAME_SIZE) if 8 <= -o % 512 <= 16)
+    flip_bit(Path(f"{path}-wal"), offset + 7)
+    Path(f"{path}-shm").unlink()
+    record_run(tmp_path, "later")
+
+
+def test_damage_in_the_last_commit_is_reported_after_a_kill(tmp_path: Path) -> None:
+    flip_bit(leave_log(tmp_path), -100)
+    check_commands_fail_and_change_nothing(tmp_path, "valid frames")
+
+
+def test_closing_reader_holds_no_exclusive_lock_during_its_check(tmp_path: Path) -> None:
+    with contextlib.closing(sqlite3.connect(tmp_path / "curlew-results.db")) as database:
+        database.execute(FILL_LOG)
+    leave_log(tmp_path)
+    tracer = ("/usr/bin/strace", "-f", "-o", "trace", "-P", "curlew-results.db")
+    command = build_command("curlew-bench", "results", "show", "earlier")
+    assert run_program(*tracer, *command, cwd=tmp_path).returncode == 0
+    is_locked, read_counts = False, [0, 0]
+    for line in (tmp_path / "trace").read_text().splitlines():
+        if "l_start=1073741826" in line or "l_start=0, l_len=0" in line:
+            is_locked = "F_WRLCK" in line
+        read_counts[is_locked] += "pread64(" in line
+    assert read_counts[False] > 1000 > read_counts[True]
 
 
 def test_nothing_is_committed_behind_a_frame_that_only_the_index_has(tmp_path: Path) -> None:
