@@ -46,7 +46,7 @@ the answers until the detour did. A carried end now moves no further than the pr
 With NIC timestamps, a copy is unknown until its duplicate arrives, and forever if every original is lost after its timestamp. The
 host then sees the same packets and timestamps as on a single link with a shorter delay. The daemon therefore takes NIC transmit timestamps only where
 the operator declares `single_link = true`. Without it, the host's send latency stays in the bound: 100 us in the mock, typically 5 to 20 us.
-A false declaration is a limit. So is netfilter's `dup` with every original lost, whose copy leads the software timestamp by the time to send it.
+A false declaration is a limit. netfilter's `dup` was one too, until [every later timestamp needed a declaration](transmit-timestamp-invariant.md).
 
 Tests: `test_packet_copies.py`, `DuplicatedRequestTest`, `RequestCopyTest`, `CopyBesideLiarsTest`,
 `InterleavedModeTest.DuplicatedReplyIsNotCompletedWithTheServersTimestamp` and `InterleavedTableTest.FirstKernelTimestampOfAReplyCounts`.

@@ -66,6 +66,9 @@ std::string format_configuration(const sim::Scenario& scenario,
     text << "address = " << std::quoted(server.address.to_string())
          << "\nprotocol = " << std::quoted(source.kind == sim::ServerKind::kPtp ? "ptp" : "ntp")
          << '\n';
+    if (source.kind == sim::ServerKind::kNtp) {
+      text << "interleaved = true\n";
+    }
     write_duration("min_forward_delay", server.min_delays.forward);
     write_duration("min_reverse_delay", server.min_delays.reverse);
   }

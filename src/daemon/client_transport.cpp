@@ -18,8 +18,12 @@ bool is_reply_to(ByteView reply_bytes, ByteView request_bytes) {
 
 class KernelTransport final : public ClientTransport {
  public:
-  KernelTransport(UdpSocket socket, const SocketAddress& server_address, TransportClocks clocks)
-      : socket_(std::move(socket)), server_address_(server_address), clocks_(std::move(clocks)) {}
+  KernelTransport(UdpSocket socket, const SocketAddress& server_address, TransportClocks clocks,
+                  bool is_single_link)
+      : socket_(std::move(socket)),
+        server_address_(server_address),
+        clocks_(std::move(clocks)),
+        requests_(is_single_link) {}
 
   [[nodiscard]] int get_descriptor() const override { return socket_.get_descriptor(); }
 
@@ -102,7 +106,8 @@ Result<std::unique_ptr<ClientTransport>> open_kernel_transport(const SocketAddre
     std::ignore = socket.enable_hardware_timestamps(
         get_virtual_clock(clocks.hardware_timestamper->get_settings()));
   }
-  return std::make_unique<KernelTransport>(std::move(socket), server_address, std::move(clocks));
+  return std::make_unique<KernelTransport>(std::move(socket), server_address, std::move(clocks),
+                                           options.is_single_link);
 }
 
 }  // namespace curlew

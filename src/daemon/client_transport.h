@@ -63,9 +63,11 @@ struct TransportOptions {
   std::filesystem::path socket_path;
   /// For SourceKind::kPtp: receives copies of the packets, and so takes none from a daemon.
   bool receives_copies = false;
+  /// See NicSettings::is_single_link.
+  bool is_single_link = false;
 };
 
-/// Plain NTP over UDP, with kernel timestamps where the network driver supplies them, and hardware
+/// Plain NTP over UDP, with kernel timestamps where they are available and permitted, and hardware
 /// timestamps if `clocks` has a timestamper. For the other kinds, see ptp_transport.h.
 [[nodiscard]] Result<std::unique_ptr<ClientTransport>> open_kernel_transport(
     const SocketAddress& server_address, TransportClocks clocks,

@@ -102,7 +102,11 @@ struct DaemonConfig {
   HistoryConfig history;
 
   [[nodiscard]] TransportOptions make_transport_options(const ServerConfig& server) const {
-    return {dscp, server.source_address, server.kind, server.phc_paths.ptp4l_socket};
+    return {.dscp = dscp,
+            .source_address = server.source_address,
+            .kind = server.kind,
+            .socket_path = server.phc_paths.ptp4l_socket,
+            .is_single_link = nics.is_single_link};
   }
   /// Returns each server's vote. Lookups can show that there are fewer.
   [[nodiscard]] std::vector<std::size_t> get_vote_indexes() const;

@@ -10,9 +10,10 @@ namespace curlew {
 struct NicSettings {
   std::vector<std::string> interface_names;
   /// The operator's declaration that the host never sends a packet on two links. It permits
-  /// transmit timestamps, which remove the host's send latency from the bound. It is off because a
-  /// NIC timestamps only its own copy, which may be the later one. Turn it on unless a broadcast
-  /// bond or a mirror copies outgoing packets; see journal/bug-duplicated-request-timestamp.md.
+  /// the kernel's and the NIC's transmit timestamps, which remove the host's send latency from the
+  /// bound. It is off because a copy can leave before them. Turn it on unless netfilter, a
+  /// broadcast bond or a mirror copies outgoing packets; see
+  /// journal/transmit-timestamp-invariant.md.
   bool is_single_link = false;
   /// N of a /dev/ptpN that is a virtual clock of the only interface, and that no program adjusts.
   /// It makes the timestamps independent of other programs' adjustments. The operator creates it,

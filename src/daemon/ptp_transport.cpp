@@ -60,14 +60,16 @@ ByteView find_ptp_payload(ByteView packet, const SocketAddress& server_address) 
 class PtpTransport final : public ClientTransport {
  public:
   PtpTransport(UdpSocket event_socket, UdpSocket general_socket, FileDescriptor poller,
-               const SocketAddress& server_address, TransportClocks clocks, bool is_raw)
+               const SocketAddress& server_address, TransportClocks clocks,
+               const TransportOptions& options)
       : event_socket_(std::move(event_socket)),
         general_socket_(std::move(general_socket)),
         poller_(std::move(poller)),
         server_address_(server_address),
         clocks_(std::move(clocks)),
         last_sample_(clocks_.take_sample()),
-        is_raw_(is_raw) {}
+        is_raw_(options.receives_copies),
+        requests_(options.is_single_link) {}
 
   [[nodiscard]] int get_descriptor() const override { return poller_.get(); }
   [[nodiscard]] bool receives_unsolicited_packets() const override { return true; }
@@ -198,7 +200,7 @@ Result<std::unique_ptr<ClientTransport>> open_ptp_transport(const SocketAddress&
   clocks.hardware_timestamper = nullptr;
   return std::make_unique<PtpTransport>(std::move(event_socket), std::move(general_socket),
                                         std::move(poller), server_address, std::move(clocks),
-                                        is_raw);
+                                        options);
 }
 
 Result<std::unique_ptr<ClientTransport>> open_ptp4l_transport(TransportClocks clocks,

@@ -40,11 +40,14 @@ bool RequestLog::send_request(const UdpSocket& socket, const SocketAddress& serv
   request.bytes.assign(bytes.begin(), bytes.end());
   HardwareTimestamper* const timestamper = clocks.hardware_timestamper.get();
   SendBatch& send_batch = get_transport_buffers().requests;
-  send_batch.add_datagram(
-      bytes, server_address,
-      {.request_timestamp = true,
-       .request_hardware_timestamp =
-           timestamper != nullptr && timestamper->get_settings().is_single_link});
+  // The kernel builds a held datagram before `counter_send`, which removes most of the send
+  // latency. It can fail with the ICMP error of an earlier request, after which the batch is used.
+  const bool is_held = !is_single_link_ && socket.hold_datagram(bytes, server_address);
+  if (!is_held) {
+    send_batch.add_datagram(bytes, server_address,
+                            {.request_timestamp = is_single_link_,
+                             .request_hardware_timestamp = timestamper != nullptr});
+  }
   if (timestamper != nullptr) {
     request.hardware_time.reset();
     request.nic_readings_before_send = timestamper->read_clocks(clocks);
@@ -52,7 +55,7 @@ bool RequestLog::send_request(const UdpSocket& socket, const SocketAddress& serv
   request.sample_before_send = clocks.take_sample();
   request.counter_send = request.sample_before_send.reading.counter.latest;
   request.has_kernel_timestamp = false;
-  if (send_batch.send_datagrams(socket) != 0) {
+  if (is_held ? !socket.release_datagram(server_address) : send_batch.send_datagrams(socket) != 0) {
     return false;
   }
   // The timestamp is usually queued already, and reading it now saves a wake-up.
@@ -67,7 +70,7 @@ SentRequest* RequestLog::find_request(ByteView packet, bool (*is_match)(ByteView
 }
 
 void RequestLog::read_transmit_timestamps(const UdpSocket& socket, const TransportClocks& clocks) {
-  while (true) {
+  while (is_single_link_) {
     const auto datagrams = get_transport_buffers().timestamps.receive_transmit_timestamps(socket);
     if (datagrams.empty()) {
       return;

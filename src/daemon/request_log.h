@@ -18,8 +18,14 @@ struct SentRequest {
 };
 
 /// Sends the requests of one socket, and keeps the latest ones with their transmit timestamps.
+///
+/// A request's `counter_send` precedes the departure of each of its copies. It is read while the
+/// socket still holds the request, unless `is_single_link` declares that there are no copies. The
+/// kernel's and the NIC's timestamps then replace it. See journal/transmit-timestamp-invariant.md.
 class RequestLog {
  public:
+  explicit RequestLog(bool is_single_link) : is_single_link_(is_single_link) {}
+
   /// Returns false, with `errno` set, if the kernel did not accept the request.
   bool send_request(const UdpSocket& socket, const SocketAddress& server_address,
                     const TransportClocks& clocks, ByteView bytes);
@@ -30,6 +36,7 @@ class RequestLog {
   [[nodiscard]] SentRequest* find_request(ByteView packet, bool (*is_match)(ByteView, ByteView));
 
  private:
+  bool is_single_link_;
   /// The latest first.
   std::vector<SentRequest> requests_;
 };

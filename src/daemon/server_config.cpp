@@ -46,9 +46,7 @@ Result<ServerConfig> parse_server(std::string_view address_text,
       numeric && numeric->is_wildcard()) {
     return make_input_error("\"{}\" is a wildcard address, which names no server", name);
   }
-  return ServerConfig{.name = to_lower_case(name),
-                      .address = address,
-                      .association = {.use_interleaved_mode = true}};
+  return ServerConfig{.name = to_lower_case(name), .address = address};
 }
 
 Result<SocketAddress> parse_source_address(std::string_view text) {
@@ -227,7 +225,7 @@ class ServerReader {
       server.healthy_state = read_healthy_state(table, purpose_ == ConfigPurpose::kDaemon);
       server.association.key = read_key(table.find_key("key"));
       server.nts = read_nts(table, server);
-      server.association.use_interleaved_mode = table.find_key("interleaved").get_boolean(true);
+      server.association.use_interleaved_mode = table.find_key("interleaved").get_boolean(false);
     } else {
       read_ptp_keys(table, server);
     }

@@ -88,7 +88,7 @@ NtpPacket ClientAssociation::make_request(std::uint64_t counter_send, NonceSourc
   NtpHeader header{.transmit = generate_nonzero_nonce(nonce_source, 0)};
   // After a lost or outstanding request the previous exchange is stale, and a basic reply is more
   // useful.
-  if (use_interleaved_mode_ && previous_exchange_ &&
+  if (use_interleaved_mode_ && request_count_ >= basic_mode_end_index_ && previous_exchange_ &&
       previous_exchange_->request_index == request_count_) {
     header.origin = previous_exchange_->server_receive;
     header.receive = generate_nonzero_nonce(nonce_source, header.transmit);
@@ -125,19 +125,27 @@ void ClientAssociation::discard_requests() {
 }
 
 void ClientAssociation::handle_duplicate(const Request& request, NtpTimestamp server_receive) {
-  if (server_receive == request.server_receive) {
-    // If the server made the copy, an interleaved reply may give the departure of the later one.
-    if (previous_exchange_ && previous_exchange_->request_index == request.index) {
-      previous_exchange_.reset();
+  const auto invalidate_timestamps = [&](bool Request::*is_used) {
+    bool has_used_timestamp = false;
+    for (Request& later : requests_) {
+      has_used_timestamp |= later.index >= request.index && std::exchange(later.*is_used, false);
     }
-    return;
-  }
-  duplication_end_index_ = request_count_ + kDuplicationRequestCount;
-  for (Request& later : requests_) {
-    if (later.index >= request.index && std::exchange(later.has_used_transmit_timestamp, false)) {
+    if (has_used_timestamp) {
       suspect_counter_ = request.counter_send;
       previous_exchange_.reset();
     }
+    return has_used_timestamp;
+  };
+  if (server_receive != request.server_receive) {
+    duplication_end_index_ = request_count_ + kDuplicationRequestCount;
+    invalidate_timestamps(&Request::has_used_transmit_timestamp);
+    return;
+  }
+  // If the server made the copy, an interleaved reply may give the departure of the later one.
+  if (invalidate_timestamps(&Request::has_used_server_timestamp)) {
+    basic_mode_end_index_ = request_count_ + kDuplicationRequestCount;
+  } else if (previous_exchange_ && previous_exchange_->request_index == request.index) {
+    previous_exchange_.reset();
   }
 }
 
@@ -243,6 +251,10 @@ ReplyStatus ClientAssociation::advance_interleaved_state(const Request& request,
   // The server may have left orphan mode, which the root distance of this reply would hide.
   if (measurement.stratum != completed->measurement.stratum) {
     return ReplyStatus::kDeferred;
+  }
+  if (Request& completed_request = requests_[completed->request_index % kRequestWindowSize];
+      completed_request.index == completed->request_index) {
+    completed_request.has_used_server_timestamp = true;
   }
   // Of the four timestamps, only server_transmit comes from this reply.
   measurement.counter_send = completed->measurement.counter_send;

@@ -17,9 +17,9 @@ namespace curlew {
 struct AssociationSettings {
   /// If set, requests are signed and replies must be signed with this key.
   std::optional<SymmetricKey> key;
-  /// Removes the server's send latency from measurements (RFC 9769). Off because each measurement
-  /// then arrives one poll late and a simulated server has no such latency; turn it on with a real
-  /// network. See journal/packet-timestamps.md.
+  /// Removes the server's send latency from measurements (RFC 9769). Off because the server reads
+  /// that timestamp after sending, when a copy of the reply may have left already. Turn it on if
+  /// the server's host makes no copies; see journal/transmit-timestamp-invariant.md.
   bool use_interleaved_mode = false;
 
   bool operator==(const AssociationSettings&) const = default;
@@ -80,7 +80,7 @@ class ClientAssociation {
  public:
   /// A reply to any of this many latest requests is accepted, which covers a start-up burst.
   static constexpr std::size_t kRequestWindowSize = 8;
-  /// has_duplicated_requests() holds for this many requests after the last evidence.
+  /// Evidence of copies suspends the sender's transmit timestamps for this many requests.
   static constexpr std::uint64_t kDuplicationRequestCount = 1024;
 
   explicit ClientAssociation(const AssociationSettings& settings = {});
@@ -106,7 +106,8 @@ class ClientAssociation {
   [[nodiscard]] bool has_duplicated_requests() const {
     return request_count_ < duplication_end_index_;
   }
-  /// Returns, once, the counter value from which on requests may have measurements with one.
+  /// Returns, once, the counter value from which on requests may have measurements with a transmit
+  /// timestamp, of this host or of the server, that a copy preceded.
   [[nodiscard]] std::optional<std::uint64_t> take_suspect_counter() {
     return std::exchange(suspect_counter_, std::nullopt);
   }
@@ -131,6 +132,8 @@ class ClientAssociation {
     NtpTimestamp server_receive = 0;
     bool is_answered = false;
     bool has_used_transmit_timestamp = false;
+    /// Whether an interleaved reply has completed this request's exchange.
+    bool has_used_server_timestamp = false;
   };
 
   /// The latest valid exchange, which an interleaved reply completes.
@@ -157,6 +160,8 @@ class ClientAssociation {
   std::uint64_t request_count_ = 0;
   std::uint64_t last_counter_receive_ = 0;
   std::uint64_t duplication_end_index_ = 0;
+  /// The first request count at which interleaved mode resumes after a late duplicate.
+  std::uint64_t basic_mode_end_index_ = 0;
   std::optional<std::uint64_t> suspect_counter_;
   ReplyCounts reply_counts_{};
   std::array<Request, kRequestWindowSize> requests_{};

@@ -18,6 +18,7 @@ NtpRequestHandler::NtpRequestHandler(const NtpServerSettings& settings,
                                      InterleavedTable* interleaved_table)
     : reference_(std::move(reference)),
       interleaved_table_(interleaved_table),
+      is_single_link_(settings.is_single_link),
       responder_(settings.keys, interleaved_table) {}
 
 ServerReply NtpRequestHandler::answer_request(ByteView request, const RequestTiming& timing,
@@ -33,7 +34,7 @@ ServerReply NtpRequestHandler::answer_request(ByteView request, const RequestTim
     return {};
   }
   ++statistics.answered_count;
-  return {reply_.get_bytes(), status == RequestStatus::kAnsweredAndStored};
+  return {reply_.get_bytes(), is_single_link_ && status == RequestStatus::kAnsweredAndStored};
 }
 
 void NtpRequestHandler::record_departure(ByteView frame, UnixTime system_transmit) {

@@ -48,6 +48,7 @@ class NtpRequestHandler final : public RequestHandler {
  private:
   std::unique_ptr<ReferenceClock> reference_;
   InterleavedTable* interleaved_table_;
+  bool is_single_link_;
   ServerResponder responder_;
   NtpPacket reply_;
 };

@@ -16,6 +16,11 @@ struct NtpServerSettings {
   /// Requested for each socket. If the kernel grants less, the server opens more sockets.
   int socket_buffer_size = 16 << 20;
   std::uint8_t dscp = 0;
+  /// The operator's declaration that this host never copies a reply. It permits the kernel's
+  /// transmit timestamps in interleaved replies, which remove the send latency from the clients'
+  /// bounds. It is off because netfilter's copy can leave before them. Turn it on unless a `dup` or
+  /// `TEE` rule copies outgoing packets; see journal/transmit-timestamp-invariant.md.
+  bool is_single_link = false;
 };
 
 struct ServerStatistics {

@@ -116,7 +116,7 @@ inline std::ostream& operator<<(std::ostream& stream, const KeyCase& key_case) {
   add_case("ntp.key", kRanked, {"", "1", "2"}, {0, 1, 1}).root_context = "key_file = 'keys'";
   add_case("ntp.nts", kRanked, {"", "true"}, {0, 1});
   add_case("ntp.nts_port", kRanked, {"", "1000", "2000"}).server_context = "nts = true";
-  add_case("ntp.interleaved", kRanked, {"", "false"}, {0, 1});
+  add_case("ntp.interleaved", kRanked, {"true", ""}, {0, 1});
   cases.push_back({.name = "ntp.protocol",
                    .effect = kRanked,
                    .values = {{""}, {"protocol = 'ptp'\nmax_error = '1us'"}},

@@ -30,7 +30,7 @@ TEST_F(DaemonConfigTest, ReadsSettingsAndResolvesPathsAgainstTheFile) {
     counter = "monotonic_raw"
     oscillator.max_rate_change_ppm_per_s = 0.5
     history.max_size_mib = 3
-    server = [{address = "[::1]:1123", name = "a1", key = 7, interleaved = false},
+    server = [{address = "[::1]:1123", name = "a1", key = 7, interleaved = true},
               {address = "localhost"}]
   )")
                                   .value();
@@ -46,9 +46,9 @@ TEST_F(DaemonConfigTest, ReadsSettingsAndResolvesPathsAgainstTheFile) {
   EXPECT_EQ(config.servers[0].name, "a1");
   EXPECT_EQ(config.servers[0].address.port, 1123);
   EXPECT_EQ(config.servers[0].association.key->id, 7U);
-  EXPECT_FALSE(config.servers[0].association.use_interleaved_mode);
+  EXPECT_TRUE(config.servers[0].association.use_interleaved_mode);
   EXPECT_EQ(config.servers[1].address.port, 123);
-  EXPECT_TRUE(config.servers[1].association.use_interleaved_mode);
+  EXPECT_FALSE(config.servers[1].association.use_interleaved_mode);
 }
 
 TEST_F(DaemonConfigTest, ReadsTheSiteAndTheSmallestDelayIncrease) {

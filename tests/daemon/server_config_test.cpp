@@ -58,7 +58,7 @@ TEST_F(ServerConfigTest, IncludedFilesAddKeysAndServers) {
                        "min_delay = '20us'\r\n[[server]]\r\naddress = '127.0.0.3'\r\n");
   directory.write_file("a[1]/conf.d/20.toml", R"(
     server = [{address = "127.0.0.2", nts = true}, {name = "127.0.0.3", group = "roof"},
-              {name = "a1", address = "127.0.0.1", interleaved = false}])");
+              {name = "a1", address = "127.0.0.1", interleaved = true}])");
   const Result<DaemonConfig> config = load_text(R"(
     include = ["conf.d/*.toml", "missing/*.toml", "*.toml"]
     oscillator.max_baseline_deviation_ppm = 5
@@ -70,7 +70,7 @@ TEST_F(ServerConfigTest, IncludedFilesAddKeysAndServers) {
   ASSERT_EQ(config->servers.size(), 3U);
   EXPECT_EQ(config->servers[0].name, "a1");
   EXPECT_EQ(config->servers[0].min_delays, (MinDelays{20us, 20us}));
-  EXPECT_FALSE(config->servers[0].association.use_interleaved_mode);
+  EXPECT_TRUE(config->servers[0].association.use_interleaved_mode);
   EXPECT_TRUE(config->servers[1].nts);
   EXPECT_EQ(config->servers[2].group, "roof");
 }

@@ -176,6 +176,20 @@ TEST_F(InterleavedModeTest, DuplicatedReplyIsNotCompletedWithTheServersTimestamp
   EXPECT_EQ(measurement.server_transmit, reading.transmit);
 }
 
+TEST_F(InterleavedModeTest, LateDuplicateInvalidatesTheCompletedExchangeAndSuspendsTheMode) {
+  enter_interleaved_mode();
+  const NtpPacket reply = answer_and_timestamp(make_request());
+  ASSERT_EQ(deliver_reply(reply).status, kMeasured);
+  const Measurement completed = poll_server().measurement;
+  ASSERT_EQ(deliver_reply(reply).status, kDuplicate);
+  EXPECT_EQ(client.take_suspect_counter(), completed.counter_send);
+  for (std::uint64_t index = 0; index < ClientAssociation::kDuplicationRequestCount; ++index) {
+    const Measurement measurement = poll_server().measurement;
+    ASSERT_EQ(measurement.request_index, client.get_request_count());
+  }
+  EXPECT_NE(get_header(make_request()).origin, 0U);
+}
+
 TEST_F(InterleavedModeTest, DuplicateCountsOnlyWithAValidMac) {
   client = ClientAssociation({.key = keys[0], .use_interleaved_mode = true});
   enter_interleaved_mode();

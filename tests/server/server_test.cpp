@@ -93,6 +93,7 @@ TEST_F(ServerTest, OneWakeUpReadsMoreTransmitTimestampsThanABatchOfRequests) {
 }
 
 TEST_F(ServerTest, InterleavedRepliesExcludeTheServersSendLatency) {
+  settings.is_single_link = true;
   start_server();
   for (const auto& key : {std::optional<SymmetricKey>(), std::optional(settings.keys.front())}) {
     client = ClientAssociation({.key = key, .use_interleaved_mode = true});

@@ -77,6 +77,10 @@ def test_default_settings_synchronize_to_six_servers(tmp_path: Path) -> None:
             host.wait_for_sync()
             check_answers_hold_system_time(host)
             wait_until(lambda: host.get_verdicts() == ["accepted"] * SERVER_COUNT, "six verdicts")
+            # A copy of a reply can precede its interleaved timestamp.
+            wait_for_packets(servers, "NTP packets received")
+            for server in servers.values():
+                assert get_packet_count(server, "Interleaved NTP packets") == 0
 
 
 @pytest.mark.parametrize(

@@ -37,8 +37,9 @@ def directives(tmp_path: Path, authority: CertificateAuthority) -> list[str]:
     return authority.issue_certificate(tmp_path / "server.pem")
 
 
-def configure_host(directory: Path, servers: list[NtsServer]) -> Host:
-    return Host(directory, [], SETTINGS + "".join(server.format_table() for server in servers))
+def configure_host(directory: Path, servers: list[NtsServer], server_settings: str = "") -> Host:
+    tables = (server.format_table() + server_settings for server in servers)
+    return Host(directory, [], SETTINGS + "".join(tables))
 
 
 def get_sources(host: Host) -> Any:
@@ -70,7 +71,7 @@ def test_six_servers_across_restarts_and_key_rotations(
 ) -> None:
     # A cookie is valid for at most three rotations.
     with start_nts_servers(*[[*directives, "ntsrotate 2"]] * SERVER_COUNT) as servers:
-        host = configure_host(tmp_path, servers)
+        host = configure_host(tmp_path, servers, "interleaved = true\n")
         with host.start_daemon():
             host.wait_for_sync()
             wait_for_replies(host, count=80)

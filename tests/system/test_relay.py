@@ -115,7 +115,7 @@ def origins() -> Iterator[list[str]]:
 def keyed_relay(origins: list[str], tmp_path_factory: pytest.TempPathFactory) -> Iterator[Relay]:
     directory = tmp_path_factory.mktemp("keyed")
     (directory / "keys").write_text(KEY_FILE_TEXT)
-    arguments = ("--key-file", directory / "keys", "--metrics-listen=127.0.0.1:0")
+    arguments = ("--key-file", directory / "keys", "--metrics-listen=127.0.0.1:0", "--single-link")
     with start_relay(directory / "relay", origins, *arguments) as relay:
         relay.host.wait_for_rate()
         yield relay

@@ -48,7 +48,7 @@ def test_output_is_a_configuration_that_keeps_the_other_keys(tmp_path: Path) -> 
             {{address = "127.0.0.1:{server.port}", name = 'a"\\é', key = 7, {error_keys}}},
             {{address = "127.0.0.1:{server.port}", source_address = "127.0.0.2", group = "g"}},
             {{address = "localhost:{port}"}},
-            {{address = "[::1]:{port}", group="h", interleaved=false, min_reverse_delay="9us"}}]"""
+            {{address = "[::1]:{port}", group="h", interleaved=true, min_reverse_delay="9us"}}]"""
         host = Host(tmp_path, [], f'key_file = "keys"\n{FAST_POLLS}\n{tables}')
         output = host.run_control("survey", host.config_path, "--duration=1s").stdout
     for old, new in zip(

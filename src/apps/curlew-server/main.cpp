@@ -32,6 +32,7 @@ struct ServerOptions {
   std::optional<std::filesystem::path> relay_directory;
   std::optional<int> max_slew_ppm;
   int dscp = 0;
+  bool is_single_link = false;
   std::optional<std::string> metrics_address;
 };
 
@@ -46,7 +47,8 @@ Result<SocketAddress> parse_address_option(std::string_view option_name, std::st
 
 Result<NtpServerSettings> make_server_settings(const ServerOptions& options) {
   NtpServerSettings settings{.thread_count = options.thread_count,
-                             .dscp = static_cast<std::uint8_t>(options.dscp)};
+                             .dscp = static_cast<std::uint8_t>(options.dscp),
+                             .is_single_link = options.is_single_link};
   for (const std::string& text : options.listen_addresses) {
     CURLEW_ASSIGN_OR_RETURN(const auto address, parse_address_option("--listen", text, kNtpPort));
     settings.listen_addresses.push_back(address);
@@ -167,6 +169,9 @@ void define_program(Command& program) {
       .exclude_option(relay);
   program.add_option("--dscp", options.dscp, "Differentiated services code point of replies")
       .set_range(0, kMaxDscp);
+  program.add_flag("--single-link", options.is_single_link,
+                   "Declare that this host never copies a reply, which permits kernel transmit "
+                   "timestamps in interleaved mode");
   program
       .add_option("--metrics-listen", options.metrics_address,
                   fmt::format("Numeric address for Prometheus metrics (default port {})",

@@ -73,7 +73,8 @@ class ReceiveBatch {
 struct SendOptions {
   /// The local address to send from; unset lets the kernel choose.
   std::optional<SocketAddress> source;
-  /// Needs a socket with `use_kernel_timestamps`.
+  /// Needs a socket with `use_kernel_timestamps`. A copy that netfilter makes can leave before this
+  /// timestamp, so request it only if the operator has declared that there are no copies.
   bool request_timestamp = false;
   /// Needs `request_timestamp`, and UdpSocket::enable_hardware_timestamps().
   bool request_hardware_timestamp = false;

@@ -98,6 +98,15 @@ bool UdpSocket::send_datagram(ByteView bytes, const SocketAddress& peer_address)
                 peer_address.get_native_size()) >= 0;
 }
 
+bool UdpSocket::hold_datagram(ByteView bytes, const SocketAddress& peer_address) const {
+  return sendto(get_descriptor(), bytes.data(), bytes.size(), MSG_MORE, peer_address.get_native(),
+                peer_address.get_native_size()) >= 0;
+}
+
+bool UdpSocket::release_datagram(const SocketAddress& peer_address) const {
+  return send_datagram({}, peer_address);
+}
+
 Result<UdpSocket> UdpSocket::open_socket(int family, const UdpSocketOptions& options) {
   UdpSocket result(FileDescriptor(
       socket(family, (options.is_raw ? SOCK_RAW : SOCK_DGRAM) | SOCK_NONBLOCK | SOCK_CLOEXEC,

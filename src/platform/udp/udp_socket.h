@@ -76,6 +76,12 @@ class UdpSocket {
   /// Returns false, with `errno` set, if the kernel did not accept the datagram.
   bool send_datagram(ByteView bytes, const SocketAddress& peer_address) const;
 
+  /// Lets the kernel build a datagram and hold it (MSG_MORE) before any hook or device can copy it.
+  /// release_datagram() must follow a success. Both return false, with `errno` set, and discard the
+  /// datagram if the kernel did not accept it.
+  [[nodiscard]] bool hold_datagram(ByteView bytes, const SocketAddress& peer_address) const;
+  bool release_datagram(const SocketAddress& peer_address) const;
+
  private:
   explicit UdpSocket(FileDescriptor descriptor) : descriptor_(std::move(descriptor)) {}
 

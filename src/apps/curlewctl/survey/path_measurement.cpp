@@ -141,7 +141,9 @@ class PathProbe {
   [[nodiscard]] Result<std::unique_ptr<ClientTransport>> open_transport(
       const SocketAddress& destination) const {
     return open_kernel_transport(destination, clocks_,
-                                 {.dscp = config_.dscp, .source_address = server_.source_address});
+                                 {.dscp = config_.dscp,
+                                  .source_address = server_.source_address,
+                                  .is_single_link = config_.nics.is_single_link});
   }
 
   void update_routable_families() {

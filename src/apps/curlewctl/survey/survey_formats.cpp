@@ -73,8 +73,8 @@ std::string format_other_keys(const ServerConfig& server) {
       text += format_key("nts_port", server.nts->key_port);
     }
   }
-  if (!server.association.use_interleaved_mode) {
-    text += format_key("interleaved", false);
+  if (server.association.use_interleaved_mode) {
+    text += format_key("interleaved", true);
   }
   return text;
 }
