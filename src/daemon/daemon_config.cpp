@@ -37,21 +37,22 @@ constexpr Duration kMaxPollInterval = 16s;
 constexpr std::size_t kMaxInterfaceCount = 8;
 constexpr std::size_t kMaxSocketPathSize = sizeof(sockaddr_un::sun_path) - 1;
 
-void warn_of_unauthenticated_servers(DaemonConfig& config) {
+/// `has_credentials` is true if the configuration names a file of keys or certificates.
+void warn_of_unauthenticated_servers(DaemonConfig& config, bool has_credentials) {
   const std::vector<std::size_t> vote_indexes = config.get_vote_indexes();
   std::set<std::size_t> unauthenticated_votes;
-  bool has_nts = false;
   for (std::size_t index = 0; index < config.servers.size(); ++index) {
     const ServerConfig& server = config.servers[index];
-    has_nts = has_nts || server.nts;
-    if (!server.is_authenticated()) {
+    if (server.is_authenticated()) {
+      has_credentials = true;
+    } else {
       unauthenticated_votes.insert(vote_indexes[index]);
     }
   }
-  if (has_nts && unauthenticated_votes.size() > config.get_liar_count()) {
+  if (has_credentials && unauthenticated_votes.size() > config.get_liar_count()) {
     config.warnings.push_back(fmt::format(
         "the servers that have neither nts nor key ({}) exceed the tolerated liars ({}), so forged "
-        "replies can defeat the servers with nts",
+        "replies can defeat the authentication",
         unauthenticated_votes.size(), config.get_liar_count()));
   }
 }
@@ -104,7 +105,9 @@ class ConfigReader {
     read_servers(files, purpose_, config_);
     read_tolerated_liars(root.find_key("tolerated_liars"));
     if (!root.has_error()) {
-      warn_of_unauthenticated_servers(config_);
+      warn_of_unauthenticated_servers(config_,
+                                      root.find_key("key_file").is_present() ||
+                                          root.find_key("nts_trusted_certificates").is_present());
     }
   }
 

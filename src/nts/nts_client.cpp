@@ -109,16 +109,17 @@ std::optional<Bytes> NtsClient::verify_reply(ByteView reply) {
   needs_new_keys_ = !result;
   if (!result) {
     reply_error_ = result.error().message;
+    last_server_time_.reset();
     return std::nullopt;
   }
   unanswered_count_ = 0;
   reply_error_.clear();
   if (has_time) {
     const UnixTime server_time = from_ntp_timestamp(header->receive);
+    last_server_time_ = server_time;
     if (!session.renewal_time) {
       ++session_count_;
-      const Duration lifetime = std::min(validity.not_after - server_time, kMaxSessionAge);
-      protector_->set_renewal_time(server_time + shorten_randomly(lifetime));
+      schedule_renewal(server_time);
     }
     needs_new_keys_ = server_time >= session.renewal_time;
   }
@@ -173,6 +174,12 @@ std::string NtsClient::get_error() const {
   return key_error_.empty() ? reply_error_ : reply_error_ + "; " + key_error_;
 }
 
+void NtsClient::schedule_renewal(UnixTime server_time) {
+  const Duration lifetime =
+      std::min(protector_->get_session().validity.not_after - server_time, kMaxSessionAge);
+  protector_->set_renewal_time(server_time + shorten_randomly(lifetime));
+}
+
 void NtsClient::start_key_establishment(SteadyTime now) {
   next_attempt_time_ = now + shorten_randomly(retry_interval_);
   retry_interval_ = std::min(2 * retry_interval_, kMaxRetryInterval);
@@ -192,7 +199,13 @@ void NtsClient::finish_key_establishment() {
     return check_expiry(session.validity, known_past_time_);
   });
   key_error_ = result ? "" : result.error().message;
-  if (result) {
+  // Keys that work are not replaced by keys whose replies would be rejected.
+  if (result && last_server_time_ && unanswered_count_ < kMinUnansweredCount &&
+      *last_server_time_ < new_session_->validity.not_before) {
+    schedule_renewal(*last_server_time_);
+    needs_new_keys_ = false;
+  } else if (result) {
+    last_server_time_.reset();
     if (protector_) {
       select_target(*new_session_, protector_->get_session().ntp_address, is_target_silent_);
       // Another target gets a whole timeout.

@@ -65,6 +65,7 @@ class NtsClient {
 
   /// Call it after verify_reply(), with the same `reply`.
   [[nodiscard]] bool is_duplicate(ByteView reply);
+  void schedule_renewal(UnixTime server_time);
   void start_key_establishment(SteadyTime now);
   void finish_key_establishment();
 
@@ -79,6 +80,8 @@ class NtsClient {
   bool is_target_silent_ = false;
   std::uint64_t session_count_ = 0;
   std::uint64_t unanswered_count_ = 0;
+  /// Of the current session's latest authentic reply with a time, unless that reply was rejected.
+  std::optional<UnixTime> last_server_time_;
   SteadyTime first_unanswered_time_;
   SteadyTime next_attempt_time_;
   Duration retry_interval_ = kMinRetryInterval;

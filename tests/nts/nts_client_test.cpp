@@ -133,6 +133,18 @@ TEST_F(NtsClientTest, RenewsTheKeysBeforeTheCertificateExpires) {
   EXPECT_EQ(handshake_count_, 3);
 }
 
+TEST_F(NtsClientTest, KeepsWorkingKeysUntilTheNextCertificateIsValid) {
+  next_session_ = make_test_session(days{10});
+  run_exchanges(2);
+  next_session_->validity = {.not_before = kTestTime + days{10}, .not_after = kTestTime + days{20}};
+  for (Duration age = days{4}; age < days{10}; age += 1h) {
+    ASSERT_EQ(run_exchanges(3, kTestTime + age), 3) << "after " << age / 1h << " hours";
+  }
+  EXPECT_THAT(handshake_count_, testing::AllOf(testing::Ge(2), testing::Le(10)));
+  EXPECT_GE(run_exchanges(5, kTestTime + days{10} + 1s), 3);
+  EXPECT_EQ(client_.get_error(), "");
+}
+
 TEST_F(NtsClientTest, ReplayedReplyDoesNotEndASilenceOrAddCookies) {
   run_exchanges(2);
   const Bytes reply = server_.answer_request(make_request());

@@ -403,3 +403,16 @@ def test_check_config_warns_if_plain_servers_exceed_the_liar_count(
     result = host.run_control("check-config", host.config_path)
     assert result.returncode == 0
     assert "have neither nts nor key" in result.stderr
+
+
+@pytest.mark.usefixtures("authority")
+@pytest.mark.parametrize("has_key", [False, True])
+def test_check_config_warns_of_plain_servers_without_any_nts_server(
+    tmp_path: Path, has_key: bool
+) -> None:
+    (tmp_path / "keys").write_text(f"1 AES128 HEX:{'ab' * 16}\n")
+    keyed_settings = 'key_file = "keys"\n[[server]]\naddress = "127.0.0.4"\nkey = 1\n'
+    host = Host(tmp_path, ["127.0.0.2", "127.0.0.3"], keyed_settings if has_key else SETTINGS)
+    result = host.run_control("check-config", host.config_path)
+    assert result.returncode == 0
+    assert "have neither nts nor key" in result.stderr
