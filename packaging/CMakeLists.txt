@@ -51,6 +51,8 @@ foreach(unit curlewd curlew-metrics curlew-publish curlew-relay curlew-server cu
   configure_file(systemd/${unit}.service.in ${unit}.service @ONLY)
   install(FILES ${CMAKE_CURRENT_BINARY_DIR}/${unit}.service DESTINATION lib/systemd/system)
 endforeach()
+install(FILES systemd/state-mount.conf DESTINATION lib/systemd/system/var-lib-curlew.mount.d
+        RENAME curlew.conf)
 install(FILES systemd/sysusers.conf DESTINATION lib/sysusers.d RENAME curlew.conf)
 install(FILES systemd/udev.rules DESTINATION lib/udev/rules.d RENAME 60-curlew.rules)
 
@@ -108,6 +110,8 @@ set(CPACK_DEBIAN_PRODUCT_DESCRIPTION
     "Curlew gives applications monotonic timestamps with a worst-case error bound.
 It polls NTP servers and never sets the system clock.")
 set(CPACK_DEBIAN_PRODUCT_PACKAGE_DEPENDS "python3 (>= 3.11), systemd | systemd-standalone-sysusers")
+# Releases before 0.6.0 did not need it. dpkg then replaces no file until it is installed.
+set(CPACK_DEBIAN_PRODUCT_PACKAGE_PREDEPENDS libcurl4)
 # NTS uses the system's store unless nts_trusted_certificates is set.
 set(CPACK_DEBIAN_PRODUCT_PACKAGE_RECOMMENDS ca-certificates)
 file(GLOB CPACK_DEBIAN_PRODUCT_PACKAGE_CONTROL_EXTRA CONFIGURE_DEPENDS debian/*)

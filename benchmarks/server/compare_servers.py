@@ -79,7 +79,9 @@ def start_relay(stack: contextlib.ExitStack) -> tuple[int, int]:
     host = Host(directory, [f"127.0.0.1:{origin.port}"], 'relay = true\nlog_level = "warn"')
     stack.enter_context(host.start_daemon())
     host.wait_for_rate()
-    server = stack.enter_context(start_curlew_server("--relay", host.runtime_directory, "--single-link"))
+    server = stack.enter_context(
+        start_curlew_server("--relay", host.runtime_directory, "--single-link")
+    )
     return server.process.pid, server.port
 
 
@@ -92,7 +94,9 @@ def main() -> None:
         )
         servers = {"chronyd": (chronyd.process_id, port)}
         for name in ["curlew-server --threads 1", "curlew-server"]:
-            server = stack.enter_context(start_curlew_server("--local", "--single-link", *name.split()[1:]))
+            server = stack.enter_context(
+                start_curlew_server("--local", "--single-link", *name.split()[1:])
+            )
             servers[name] = (server.process.pid, server.port)
         servers["curlew-server --relay"] = start_relay(stack)
         compare_throughput(servers, "Basic")

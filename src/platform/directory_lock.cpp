@@ -26,18 +26,8 @@ constexpr mode_t kStateDirectoryMode = 0750;
 constexpr int kLockAttemptCount = 100;
 constexpr auto kLockRetryInterval = std::chrono::milliseconds{5};
 
-Result<FileDescriptor> open_protected_directory(const std::filesystem::path& path, mode_t mode) {
-  std::error_code error;
-  if (std::filesystem::create_directories(path, error)) {
-    std::filesystem::permissions(path, static_cast<std::filesystem::perms>(mode), error);
-  }
-  if (error) {
-    errno = error.value();
-    return is_disk_fault(errno)
-               ? make_errno_failure("cannot create directory {}", path.string())
-               : make_input_error("cannot create directory {}: {}", path.string(), error.message());
-  }
-  CURLEW_ASSIGN_OR_RETURN(FileDescriptor directory, open_file(path, O_RDONLY | O_DIRECTORY));
+Result<> check_protection(const FileDescriptor& directory, const std::filesystem::path& path,
+                          mode_t mode) {
   struct stat attributes {};
   if (::fstat(directory.get(), &attributes) != 0) {
     return make_errno_failure("cannot stat {}", path.string());
@@ -52,6 +42,22 @@ Result<FileDescriptor> open_protected_directory(const std::filesystem::path& pat
         "{}: writable by other users (mode {:04o}); use a dedicated directory with mode {:04o}",
         path.string(), attributes.st_mode & ALLPERMS, mode);
   }
+  return {};
+}
+
+Result<FileDescriptor> open_protected_directory(const std::filesystem::path& path, mode_t mode) {
+  std::error_code error;
+  if (std::filesystem::create_directories(path, error)) {
+    std::filesystem::permissions(path, static_cast<std::filesystem::perms>(mode), error);
+  }
+  if (error) {
+    errno = error.value();
+    return is_disk_fault(errno)
+               ? make_errno_failure("cannot create directory {}", path.string())
+               : make_input_error("cannot create directory {}: {}", path.string(), error.message());
+  }
+  CURLEW_ASSIGN_OR_RETURN(FileDescriptor directory, open_file(path, O_RDONLY | O_DIRECTORY));
+  CURLEW_RETURN_IF_ERROR(check_protection(directory, path, mode));
   return directory;
 }
 
@@ -196,6 +202,31 @@ Result<> DirectoryLock::take_locks() {
   file_ = std::move(file);
   mount_root_.reset();
   mount_root_ = path_lock.take_lock();
+  return {};
+}
+
+Result<> check_lockable_directory(const std::filesystem::path& path, DirectoryLock::Kind kind,
+                                  bool needs_write_access) {
+  std::error_code error;
+  std::filesystem::path existing_path = std::filesystem::absolute(path, error);
+  bool is_missing = false;
+  while (!std::filesystem::exists(existing_path, error) && !error &&
+         existing_path.has_relative_path()) {
+    existing_path = existing_path.parent_path();
+    is_missing = true;
+  }
+  if (!is_missing) {
+    CURLEW_ASSIGN_OR_RETURN(const FileDescriptor directory,
+                            open_file(path, O_RDONLY | O_DIRECTORY));
+    CURLEW_RETURN_IF_ERROR(check_protection(
+        directory, path,
+        kind == DirectoryLock::Kind::kRuntime ? kRuntimeDirectoryMode : kStateDirectoryMode));
+  }
+  if (::access(existing_path.c_str(), W_OK | X_OK) != 0 &&
+      (needs_write_access || (is_missing && !is_disk_fault(errno)))) {
+    return make_errno_failure("cannot {} directory {}", is_missing ? "create" : "write to",
+                              path.string());
+  }
   return {};
 }
 

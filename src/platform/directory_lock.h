@@ -51,6 +51,11 @@ class DirectoryLock {
   Worker worker_{Worker::ThreadLifetime::kUntilDestruction};
 };
 
+/// Fails if the attributes of `path` would make DirectoryLock::acquire_lock() refuse it, or if it
+/// is not writable and `needs_write_access`. Changes nothing and takes no lock.
+[[nodiscard]] Result<> check_lockable_directory(const std::filesystem::path& path,
+                                                DirectoryLock::Kind kind, bool needs_write_access);
+
 /// Returns whether `error_number`, from DirectoryLock::acquire_lock(), shows a full, read-only,
 /// failing or stalled disk rather than a wrong path, wrong permissions or another daemon.
 [[nodiscard]] bool is_disk_fault(int error_number);

@@ -15,11 +15,9 @@ import pytest
 from checked_readers import CheckedReaders
 from debian_container import (
     Container,
-    create_base_root,
     find_own_cgroup,
     remove_stale_cgroups,
     requires_container,
-    start_container,
 )
 from programs import (
     BUILD_DIRECTORY,
@@ -34,7 +32,6 @@ from test_upgrade import RELEASE_DIRECTORY, build_previous_reader, requires_rele
 
 pytestmark = requires_container
 
-PREVIOUS_VERSION = "0.5.0"
 CONFIG_PATH = "/etc/curlew/curlewd.toml"
 CONFIG = "".join(f'[[server]]\naddress = "127.0.1.{index}"\n' for index in (1, 2, 3))
 # An upgrade does not restart this unit.
@@ -61,21 +58,6 @@ print(event_count, unanswered_count)
 """
 
 
-@pytest.fixture(scope="module")
-def base_root(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Path]:
-    directory = tmp_path_factory.mktemp("debian") / "root"
-    create_base_root(directory)
-    yield directory
-    shutil.rmtree(directory)
-
-
-@pytest.fixture
-def container(base_root: Path, tmp_path: Path) -> Iterator[Container]:
-    with start_container(base_root, tmp_path) as new_container:
-        yield new_container
-    shutil.rmtree(tmp_path / "changes")
-
-
 def build_package(build_directory: Path, component: str, output_directory: Path) -> Path:
     run_tool(
         *("cpack", "--config", build_directory / "CPackConfig.cmake", "-B", output_directory),
@@ -85,15 +67,13 @@ def build_package(build_directory: Path, component: str, output_directory: Path)
     return package
 
 
-@pytest.fixture(scope="module")
-def package(tmp_path_factory: pytest.TempPathFactory) -> Path:
-    return build_package(BUILD_DIRECTORY, "product", tmp_path_factory.mktemp("package"))
-
-
-@pytest.fixture(scope="module")
-def previous_package(tmp_path_factory: pytest.TempPathFactory) -> Path:
-    build_directory = RELEASE_DIRECTORY / PREVIOUS_VERSION / "build"
-    return build_package(build_directory, "product", tmp_path_factory.mktemp("previous"))
+@pytest.fixture
+def previous_package(previous_version: str, tmp_path: Path) -> Path:
+    build_directory = RELEASE_DIRECTORY / previous_version / "build"
+    # Only the package needs this program, which 0.5.0 did not have.
+    if (build_directory / "packaging/check_config").exists():
+        run_tool("cmake", "--build", build_directory, "--target", "check-config")
+    return build_package(build_directory, "product", tmp_path / "previous")
 
 
 def install_package(container: Container, package: Path) -> None:
@@ -238,12 +218,13 @@ def test_every_unit_runs_after_a_first_installation(
 
 
 @requires_releases
+@pytest.mark.parametrize("previous_version", ["0.5.0", "0.6.0"])
 def test_applications_keep_their_answers_through_an_upgrade(
-    container: Container, package: Path, previous_package: Path
+    container: Container, package: Path, previous_package: Path, previous_version: str
 ) -> None:
     install_package(container, previous_package)
-    library_directory = RELEASE_DIRECTORY / PREVIOUS_VERSION / "build/lib"
-    build_previous_reader(PREVIOUS_VERSION, library_directory, container.get_path("/srv/reader"))
+    library_directory = RELEASE_DIRECTORY / previous_version / "build/lib"
+    build_previous_reader(previous_version, library_directory, container.get_path("/srv/reader"))
     start_daemon(container)
     # With this rate bound, a holdover outlasts any restart.
     wait_until(lambda: (query_json(container, "now")["rate_bound_ppb"] or 1e9) < 3e4, "a rate")
@@ -267,25 +248,31 @@ def test_applications_keep_their_answers_through_an_upgrade(
             restarted_readers = CheckedReaders(restarted_process)
             restarted_readers.wait_for_answers()
             install_package(container, previous_package)
-            wait_for_daemon(container, PREVIOUS_VERSION)
+            wait_for_daemon(container, previous_version)
             restarted_readers.wait_for_answers()
         readers.wait_for_answers()
 
 
 @requires_releases
+@pytest.mark.parametrize("previous_version", ["0.5.0"])
 def test_refused_configuration_leaves_the_previous_release_intact(
-    container: Container, package: Path, previous_package: Path
+    container: Container, package: Path, previous_package: Path, previous_version: str
 ) -> None:
     install_package(container, previous_package)
     start_daemon(container)
-    process_id = wait_for_daemon(container, PREVIOUS_VERSION)["process_id"]
+    process_id = wait_for_daemon(container, previous_version)["process_id"]
 
     def check_refusal(expected_text: str) -> None:
         result = container.install_packages(package)
         assert result.returncode != 0 and expected_text in result.stdout, result.stdout
         assert container.run_shell("dpkg --audit curlew; dpkg --verify curlew") == ""
         container.run_shell("apt-get check")
-        assert wait_for_daemon(container, PREVIOUS_VERSION)["process_id"] == process_id
+        assert wait_for_daemon(container, previous_version)["process_id"] == process_id
+
+    # dpkg alone installs no dependency, as in the recovery from an interrupted upgrade.
+    shutil.copy(package, container.get_path("/srv/new.deb"))
+    assert container.try_shell("dpkg --install /srv/new.deb").returncode != 0
+    assert wait_for_daemon(container, previous_version)["process_id"] == process_id
 
     # The check has the daemon's user.
     container.run_shell(f"chmod 600 {CONFIG_PATH}")
@@ -297,11 +284,11 @@ def test_refused_configuration_leaves_the_previous_release_intact(
     check_refusal("pool")
     container.run_shell(f"kill -KILL {process_id}")
     wait_until(lambda: query_json(container, "status")["process_id"] != process_id, "a restart")
-    wait_for_daemon(container, PREVIOUS_VERSION)
+    wait_for_daemon(container, previous_version)
     for is_crash in (False, True):
         container.shut_down(is_crash)
         container.boot()
-        wait_for_daemon(container, PREVIOUS_VERSION)
+        wait_for_daemon(container, previous_version)
 
     container.write_file(CONFIG_PATH, CONFIG)
     install_package(container, package)
@@ -309,7 +296,7 @@ def test_refused_configuration_leaves_the_previous_release_intact(
 
 
 # Each case is a script that changes a healthy host, and a part of the refusal or None.
-# "override LINE..." writes a drop-in of curlewd.
+# "override LINE..." writes a drop-in of curlewd, and "move_state MODE" selects /srv/state.
 UPGRADE_CASES = [
     ("override ExecStart= 'ExecStart=curlewd --config=/etc/old.toml'", "curlewctl survey"),
     (
@@ -324,6 +311,14 @@ UPGRADE_CASES = [
     ),
     ("override ExecStart= 'ExecStart=-curlewd --server 127.1'", "four decimal numbers"),
     (f"override ExecStart= 'ExecStart=curlewd --config {CONFIG_PATH} --trace t.gz'", "--trace"),
+    (f"sed -i '1i vmclock = \"/dev/vmclock0\"' {CONFIG_PATH}", "cannot map /dev/vmclock0"),
+    ("move_state 775; override BindPaths=/srv/state", "writable by other users"),
+    ("move_state 750; override BindPaths=/srv/state", None),
+    (f"move_state 750; sed -i '1i durable_ceiling = true' {CONFIG_PATH}", "cannot write to"),
+    (f"sed -i '1i runtime_dir = \"/run/other\"' {CONFIG_PATH}", "cannot create directory"),
+    # The unit repairs the default directories.
+    ("systemctl stop curlewd; rm -r /run/curlew /var/lib/curlew", None),
+    ("chmod 770 /var/lib/curlew; chown -R root: /var/lib/curlew", None),
     ("mv /etc/curlew /etc/curlew-moved", "No such file"),
     # The daemon's sandbox hides /tmp.
     (f"mv {CONFIG_PATH} /tmp; ln -s /tmp/curlewd.toml /etc/curlew", "No such file"),
@@ -370,6 +365,10 @@ UPGRADE_CASES = [
 CASE_PROLOGUE = """
 drop_in_directory=/etc/systemd/system/curlewd.service.d
 override() { printf '%s\\n' [Service] "$@" >$drop_in_directory/case.conf; }
+move_state() {
+  install -d -o curlew -m $1 /srv/state
+  sed -i '1i state_dir = "/srv/state"' /etc/curlew/curlewd.toml
+}
 rm -rf $drop_in_directory /etc/default/curlew /etc/curlew /etc/curlew-moved
 mkdir $drop_in_directory; cp -a /etc/curlew-valid /etc/curlew; chmod 755 /var/lib/dpkg
 systemctl unmask curlewd; systemctl stop curlew-server; systemctl enable --now curlewd

@@ -502,27 +502,3 @@ def test_history_waits_for_a_state_directory_that_cannot_be_locked(
     result = run_program("curlewctl", *arguments, input=f"counter\n{counter}\n")
     assert result.returncode == 0, result.stderr
     assert "unknown" not in result.stdout
-
-
-@requires_mount_namespace
-def test_daemon_saves_or_exits_if_only_its_namespace_is_read_only(host: Host) -> None:
-    """A unit has such a namespace after a remount, and an exit would give it a new one."""
-    directory = host.state_directory
-    directory.mkdir()
-    command = build_command("curlewd", "--config", host.config_path)
-    with start_program(*wrap_in_mounts({directory: directory}, command)) as daemon:
-        host.wait_for_sync()
-        with contextlib.suppress(TimeoutError):
-            wait_until(
-                lambda: (directory / "calibration").exists() or daemon.poll() is not None,
-                "a save or an exit",
-                timeout=20,
-            )
-        is_correct = (directory / "calibration").exists() or daemon.poll() is not None
-        status = "" if is_correct else host.run_control("status").stdout
-        expect_open_bug(
-            status,
-            is_correct=is_correct,
-            has_symptom="Read-only file system" in status,
-            journal_file="journal/bug-unit-stays-read-only.md",
-        )

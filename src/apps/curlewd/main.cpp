@@ -1,5 +1,6 @@
 #include "apps/curlewd/daemon_options.h"
 #include "daemon/run_daemon.h"
+#include "daemon/service_notifier.h"
 
 namespace curlew {
 namespace {
@@ -8,6 +9,7 @@ Result<int> run_with_options(const DaemonOptions& options) {
   if (!options.config_file && options.server_addresses.empty()) {
     return make_input_error("--config or --server is required\nRun with --help for usage.");
   }
+  const std::jthread watchdog_thread = start_watchdog_thread();
   DaemonPlatform platform;
   CURLEW_RETURN_IF_ERROR(run_daemon([&options] { return load_config(options); }, platform));
   return kExitSuccess;
