@@ -61,6 +61,13 @@ A listing whose runs do not reach back to any observation now fails, and the ind
 
 **Cost.** A power loss while the host is cut off, or while all mergers are down, has a gap until the operator accepts it. So has a past one, for a new stream with `--from`.
 
+## Evidence that arrives late
+
+A merger that had no observation can complete slices from a host that was rolled back, before the merger with the evidence returns. Each source in a manifest therefore has the watermark and the index of the
+earliest listing that completed it, and the table of lifetimes has each rollback's last lost watermark. A slice that only a later listing of that index has completed gets a gap, as it would have with timely evidence.
+
+Marking the time from the snapshot on was rejected: it would also mark the slices that were merged before the rollback, which can be days. Sealing every slice while a peer is unreachable would end the takeover.
+
 ## What remains
 
 - An unobserved rollback to a snapshot without an open writer gives the bytes of a host that was idle and then shut down. One that restores the memory too gives those of a paused host. The manual therefore still asks for `curlew-index` to be deleted after a rollback.

@@ -25,6 +25,10 @@ bool is_preferred(const MergedFile& file, const MergedFile& other) {
 void join_source(MergedSource& source, const MergedSource& other) {
   const bool is_later_listing = other.version.index_id == source.version.index_id &&
                                 other.version.late_change_count > source.version.late_change_count;
+  if (other.coverage == SourceState::kComplete &&
+      (source.coverage != SourceState::kComplete || other.first_proof < source.first_proof)) {
+    source.first_proof = other.first_proof;
+  }
   if (other.coverage > source.coverage || (other.coverage == source.coverage && is_later_listing)) {
     source.coverage = other.coverage;
     source.version = other.version;

@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "stamp_source/rollback_detector.h"
 #include "stamp_source/source_listing.h"
 #include "stream/slice_directory.h"
 
@@ -83,6 +84,8 @@ struct MergedSource {
   /// The last files of the writers that ended without their last block. Sorted.
   std::vector<std::string> unfinished_file_names;
   SourceMembership membership;
+  /// The earliest listing that has made `coverage` complete; 0 in version 1, or if there is none.
+  IndexPosition first_proof;
 
   [[nodiscard]] SourceState get_state() const;
   [[nodiscard]] const MergedFile* find_file(const StampFileId& id) const;
@@ -116,8 +119,8 @@ struct SliceManifest {
 
   /// Returns whether this revision has every event of `other`.
   [[nodiscard]] bool includes_events(const SliceManifest& other) const;
-  /// Returns whether joining `other` would change nothing but a listing version. Unless this
-  /// revision has a gap, it then has every event of `other`. Its state can be the lower one.
+  /// Returns whether joining `other` would change nothing but the listings that it names. Unless
+  /// this revision has a gap, it then has every event of `other`. Its state can be the lower one.
   [[nodiscard]] bool includes_revision(const SliceManifest& other) const;
 
   bool operator==(const SliceManifest&) const = default;

@@ -328,6 +328,9 @@ class ThreadedMerger final : public MergerService {
                               listing ? "" : listing.error().message,
                               !listing && listing.error().kind == ErrorKind::kBadInput);
       }
+      if (const auto rollback = listing ? std::nullopt : source_set_->get_rollback(index)) {
+        tracker_->observe_rollback(options_.sources[index].name, *rollback);
+      }
       scheduler_->observe_source(index, listing ? &*listing : nullptr);
     }
   }

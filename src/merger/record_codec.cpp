@@ -54,7 +54,13 @@ void visit_fields(MaybeConst<MergedSource> auto& source, auto& visitor) {
   visitor(source.name, source.coverage, source.version.index_id, source.version.late_change_count,
           source.files, source.unfinished_file_names);
   if constexpr (!kIsVersion1<decltype(visitor)>) {
-    visitor(source.membership.edit_number, source.membership.role);
+    // The two identifiers are nearly always equal.
+    std::uint64_t index_difference = source.first_proof.index_id ^ source.version.index_id;
+    visitor(source.membership.edit_number, source.membership.role, source.first_proof.watermark_ns,
+            index_difference);
+    if constexpr (!std::is_const_v<std::remove_reference_t<decltype(source)>>) {
+      source.first_proof.index_id = source.version.index_id ^ index_difference;
+    }
   }
 }
 
@@ -84,9 +90,13 @@ void visit_fields(MaybeConst<StreamSource> auto& source, auto& visitor) {
   visitor(source.name, source.lifetime);
 }
 
+void visit_fields(MaybeConst<IndexPosition> auto& position, auto& visitor) {
+  visitor(position.watermark_ns, position.index_id);
+}
+
 void visit_fields(MaybeConst<SourceRecord> auto& record, auto& visitor) {
   visitor(record.name, record.edit_number, record.line_lifetime, record.lifetimes,
-          record.is_retired, record.first_covered_ns, record.overruns);
+          record.is_retired, record.first_covered_ns, record.overruns, record.rollbacks);
 }
 
 void visit_fields(MaybeConst<StreamSettings> auto& settings, auto& visitor) {
@@ -108,6 +118,9 @@ void visit_fields(MaybeConst<StreamSettings> auto& settings, auto& visitor) {
 
 void visit_fields(MaybeConst<ObservedListing> auto& listing, auto& visitor) {
   visitor(listing.index_id, listing.run_id, listing.sequence_number);
+  if constexpr (!kIsVersion1<decltype(visitor)>) {
+    visitor(listing.watermark_ns);
+  }
 }
 
 void visit_fields(MaybeConst<ObservedBoot> auto& boot, auto& visitor) {

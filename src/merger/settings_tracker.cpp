@@ -64,6 +64,14 @@ void SettingsTracker::observe_outcome(const SliceJob& job, const SliceOutcome& o
   }
 }
 
+void SettingsTracker::observe_rollback(std::string_view source_name,
+                                       const IndexPosition& rollback) {
+  if (settings_.table.find_record(source_name)->add_rollback(rollback)) {
+    has_new_table_ = has_new_edit_ = true;
+    ++change_count_;
+  }
+}
+
 void SettingsTracker::set_first_slice(std::int64_t first_slice) {
   change_count_ += std::exchange(settings_.first_slice, first_slice) != first_slice ? 1 : 0;
 }

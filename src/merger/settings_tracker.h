@@ -32,6 +32,7 @@ class SettingsTracker {
   void observe_peer(std::size_t merger_index, const StreamSettings* settings);
   /// Records what a job has learned about the sources' lifetimes.
   void observe_outcome(const SliceJob& job, const SliceOutcome& outcome);
+  void observe_rollback(std::string_view source_name, const IndexPosition& rollback);
   void set_first_slice(std::int64_t first_slice);
   /// Passes on the changes since the last call, and learns from `scheduler` when a refill has
   /// ended.

@@ -1,6 +1,9 @@
 #include "merger/slice_membership.h"
 
 #include <algorithm>
+#include <functional>
+
+#include "merger/file_update.h"
 
 namespace curlew {
 namespace {
@@ -16,6 +19,19 @@ SourceRole get_slice_role(const SourceRecord& record, const MergedSource* source
   return source != nullptr && record.is_after_lifetime(slice) && has_events(*source)
              ? SourceRole::kExpected
              : record.get_role(slice);
+}
+
+/// Gives `source` a gap if only a listing from after `rollback` has made it complete. The gap is
+/// that of a file without bytes, so that a later listing without a gap ends it.
+void apply_rollback(MergedSource& source, const IndexPosition& rollback) {
+  const StampFileId id = get_rollback_file_id(rollback.index_id);
+  const bool is_unproved = source.first_proof.index_id == rollback.index_id &&
+                           source.first_proof.watermark_ns > rollback.watermark_ns;
+  if (const bool is_recorded = source.find_file(id) != nullptr; is_unproved && !is_recorded) {
+    require_bytes(source.get_file(id), 1);
+  } else if (!is_unproved && is_recorded) {
+    clear_file_gap(source.get_file(id));
+  }
 }
 
 bool can_read_source(const SourceRecord& record, const StreamSource* line,
@@ -60,6 +76,11 @@ std::vector<std::size_t> select_members(const SliceJob& job, std::span<const Str
     }
   }
   join_sources(manifest, members);
+  for (MergedSource& source : manifest.sources) {
+    if (const SourceRecord* record = job.table->find_record(source.name)) {
+      std::ranges::for_each(record->rollbacks, std::bind_front(apply_rollback, std::ref(source)));
+    }
+  }
   return indexes;
 }
 

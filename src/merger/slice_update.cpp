@@ -199,6 +199,13 @@ class SliceUpdate {
     for (std::size_t position = 0; position < listings_.size(); ++position) {
       SourceOutcome& outcome = get_outcome(listed_indexes_[position]);
       outcome.was_contacted = true;
+      // The table can arrive before the observations that would reject the listing.
+      if (listings_[position] &&
+          std::ranges::count(
+              job_.table->find_record(sources_[outcome.source_index].name)->rollbacks,
+              listings_[position]->version.index_id, &IndexPosition::index_id) != 0) {
+        listings_[position] = make_input_error("a merger has detected a rollback of its index");
+      }
       if (!listings_[position]) {
         outcome.error = listings_[position].error().message;
         continue;
@@ -327,9 +334,11 @@ class SliceUpdate {
     const bool has_passed = listing.watermark_ns >= job_.interval.end_ns;
     const bool has_gap =
         listing.has_gap || overlaps_gap(job_.interval, listing, job_.table->accepted_reboot_end_ns);
-    if (has_passed) {
-      source.coverage =
-          std::max(source.coverage, has_gap ? SourceState::kGap : SourceState::kComplete);
+    if (has_passed && source.coverage != SourceState::kComplete) {
+      source.coverage = has_gap ? SourceState::kGap : SourceState::kComplete;
+      if (!has_gap) {
+        source.first_proof = {listing.watermark_ns, listing.version.index_id};
+      }
     }
     if (!outcome.error.empty()) {
       return;  // A file is gone. Without a new version, the slice gets its events if it returns.
@@ -341,8 +350,10 @@ class SliceUpdate {
       refreshed_count_ += source.version != listing.version ? 1 : 0;
       source.version = listing.version;
       outcome.version = listing.version;
-      if (!has_gap) {
-        std::ranges::for_each(source.files, clear_file_gap);
+      for (MergedFile& file : source.files) {
+        if (!has_gap && file.id != get_rollback_file_id(listing.version.index_id)) {
+          clear_file_gap(file);
+        }
       }
     }
   }

@@ -45,8 +45,13 @@ bool join_record(SourceRecord& record, const SourceRecord& other) {
   }
   record.overruns = previous.overruns;
   add_lifetimes(record.overruns, other.overruns);
+  record.rollbacks = previous.rollbacks;
+  for (const IndexPosition& rollback : other.rollbacks) {
+    record.add_rollback(rollback);
+  }
   const auto get_edit = [](const SourceRecord& value) {
-    return std::tie(value.edit_number, value.line_lifetime, value.lifetimes, value.is_retired);
+    return std::tie(value.edit_number, value.line_lifetime, value.lifetimes, value.is_retired,
+                    value.rollbacks);
   };
   return get_edit(record) != get_edit(previous);
 }
@@ -151,6 +156,16 @@ bool SourceRecord::add_overrun(const StreamInterval& slice) {
   const std::vector<StreamInterval> previous = overruns;
   add_lifetimes(overruns, {&united, 1});
   return overruns != previous;
+}
+
+bool SourceRecord::add_rollback(const IndexPosition& rollback) {
+  const auto known =
+      std::ranges::lower_bound(rollbacks, rollback.index_id, {}, &IndexPosition::index_id);
+  if (known == rollbacks.end() || known->index_id != rollback.index_id) {
+    rollbacks.insert(known, rollback);
+    return true;
+  }
+  return std::exchange(*known, std::max(*known, rollback)) < rollback;
 }
 
 const SourceRecord* SourceTable::find_record(std::string_view name) const {

@@ -41,6 +41,8 @@ struct SourceRecord {
   std::int64_t first_covered_ns = kStreamLimit;
   /// The times after a `to` at which it has had events. They outlast every edit. Sorted.
   std::vector<StreamInterval> overruns;
+  /// As from RollbackDetector::get_rollback(), and sorted by index. They outlast every edit.
+  std::vector<IndexPosition> rollbacks;
 
   [[nodiscard]] SourceRole get_role(const StreamInterval& slice) const;
   /// Returns whether the location of `line` may speak for the source in `slice`. That of an
@@ -53,6 +55,8 @@ struct SourceRecord {
   bool add_coverage(const StreamInterval& slice);
   /// Records events in `slice`, which is_after_lifetime(). Returns whether that was unknown.
   bool add_overrun(const StreamInterval& slice);
+  /// Returns whether `rollback` was unknown.
+  bool add_rollback(const IndexPosition& rollback);
 
   bool operator==(const SourceRecord&) const = default;
 };
@@ -66,7 +70,7 @@ struct SourceTable {
   [[nodiscard]] SourceRecord* find_record(std::string_view name);
 
   /// Raises this table to its least upper bound with `other`. Returns whether that has changed the
-  /// outcome of an edit, after which any stored slice may need a revision.
+  /// outcome of an edit or a rollback, after which any stored slice may need a revision.
   bool join_table(const SourceTable& other);
 
   /// Makes an edit for each difference between `previous_lines`, which are those of this merger's

@@ -41,6 +41,14 @@ void RollbackDetector::reject_index(std::uint64_t index_id) {
   }
 }
 
+void RollbackDetector::add_rollback(const ObservedListing& lost) {
+  reject_index(lost.index_id);
+  if (!rollback_ || rollback_->index_id != lost.index_id ||
+      rollback_->watermark_ns < lost.watermark_ns) {
+    rollback_ = {lost.watermark_ns, lost.index_id};
+  }
+}
+
 void RollbackDetector::add_listing(const ObservedListing& listing, SteadyTime now) {
   const auto count_including = [this](const ObservedListing& earlier) {
     return std::ranges::count_if(observations_, [&earlier](const Observation& known) {
@@ -136,7 +144,7 @@ Result<> RollbackDetector::check_listing(const StampIndex& listing, SteadyTime r
       expected_number = std::max(expected_number, observed.sequence_number);
     }
     if (is_lost) {
-      reject_index(index_id);
+      add_rollback(observed);
     }
   }
   if (is_rejected(index_id)) {
@@ -171,7 +179,9 @@ Result<> RollbackDetector::check_listing(const StampIndex& listing, SteadyTime r
     return observed.index_id == index_id ? observed.sequence_number < durable_number
                                          : is_rejected(observed.index_id);
   });
-  add_listing({index_id, listing.find_run_id(durable_number).value_or(0), durable_number}, now);
+  add_listing({index_id, listing.find_run_id(durable_number).value_or(0), durable_number,
+               listing.watermark_ns},
+              now);
   const HostBoot boot = listing.boots.empty() ? HostBoot{} : listing.boots.back();
   observe_watermark({boot.boot_key, std::max(listing.watermark_ns, boot.max_writer_watermark_ns)},
                     request_time);

@@ -20,11 +20,20 @@
 
 namespace curlew {
 
+/// Places a listing in time.
+struct IndexPosition {
+  std::int64_t watermark_ns = 0;
+  std::uint64_t index_id = 0;
+
+  auto operator<=>(const IndexPosition&) const = default;
+};
+
 /// Identifies a listing that was durable on its host.
 struct ObservedListing {
   std::uint64_t index_id = 0;
   std::uint32_t run_id = 0;
   std::uint64_t sequence_number = 0;
+  std::int64_t watermark_ns = 0;  ///< Of the listing that was read.
 
   bool operator==(const ObservedListing&) const = default;
 };
@@ -57,6 +66,10 @@ class RollbackDetector {
   [[nodiscard]] std::vector<StreamInterval> list_unproved_gaps(const StampIndex& listing,
                                                                std::int64_t poll_interval_ns) const;
 
+  /// Returns the last observed listing that the latest rollback has undone. A listing of that index
+  /// with a higher watermark proves nothing, even if another merger has accepted it.
+  [[nodiscard]] const std::optional<IndexPosition>& get_rollback() const { return rollback_; }
+
   /// Returns whether a listing of the index has been observed, and the index is not rejected.
   [[nodiscard]] bool follows_index(std::uint64_t index_id) const;
 
@@ -73,12 +86,14 @@ class RollbackDetector {
 
   void add_listing(const ObservedListing& listing, SteadyTime now);
   void observe_watermark(const ObservedBoot& boot, SteadyTime request_time);
+  void add_rollback(const ObservedListing& lost);
   void add_boot(const ObservedBoot& boot);
   void reject_index(std::uint64_t index_id);
   [[nodiscard]] bool is_rejected(std::uint64_t index_id) const;
 
   std::vector<Observation> observations_;
   std::vector<std::uint64_t> rejected_index_ids_;
+  std::optional<IndexPosition> rollback_;
   std::vector<ObservedBoot> boots_;  ///< Sorted by time.
   /// The latest watermark, whether or not it has counted, and when it was first requested.
   std::optional<ObservedBoot> last_boot_;

@@ -45,6 +45,11 @@ void SourceObserver::add_observations(std::size_t source_index,
   }
 }
 
+std::optional<IndexPosition> SourceObserver::get_rollback(std::size_t source_index) {
+  const std::scoped_lock lock(mutex_);
+  return sources_.at(source_index).detector.get_rollback();
+}
+
 SourceObservations SourceObserver::get_observations(std::size_t source_index) {
   const std::scoped_lock lock(mutex_);
   return sources_.at(source_index).detector.get_observations();

@@ -28,6 +28,7 @@ class SourceObserver {
 
   void add_observations(std::size_t source_index, const SourceObservations& observations);
   [[nodiscard]] SourceObservations get_observations(std::size_t source_index);
+  [[nodiscard]] std::optional<IndexPosition> get_rollback(std::size_t source_index);
 
  private:
   struct Source {

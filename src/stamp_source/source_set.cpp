@@ -241,6 +241,10 @@ class ConcurrentSourceSet final : public SourceSet {
     return observer_.get_observations(source_index);
   }
 
+  std::optional<IndexPosition> get_rollback(std::size_t source_index) override {
+    return observer_.get_rollback(source_index);
+  }
+
  private:
   /// Calls `start_call(index, deadline, callback)` for each available source, and waits for the
   /// callbacks.

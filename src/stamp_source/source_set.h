@@ -78,6 +78,7 @@ class SourceSet {
   virtual void add_observations(std::size_t source_index,
                                 const SourceObservations& observations) = 0;
   [[nodiscard]] virtual SourceObservations get_observations(std::size_t source_index) = 0;
+  [[nodiscard]] virtual std::optional<IndexPosition> get_rollback(std::size_t source_index) = 0;
 };
 
 }  // namespace curlew

@@ -21,6 +21,8 @@ class MockSliceIo : public SliceIo {
 /// Revisions of the offsets 100 to 400 of one file, whose source now lists all of them.
 class DamagedBlockTest : public testing::Test {
  protected:
+  DamagedBlockTest() { EXPECT_TRUE(table_->apply_lines(std::nullopt, sources_)); }
+
   static StoredRevision make_revision(bool is_local, SourceState state, std::uint64_t byte_count) {
     const MergedFile file{.begin_offset = 100, .end_offset = 400, .byte_count = byte_count};
     return {.is_local = is_local,
@@ -33,11 +35,9 @@ class DamagedBlockTest : public testing::Test {
   std::optional<SliceManifest> update_from(const std::vector<StoredRevision>& revisions) {
     ON_CALL(io_, fetch_revisions).WillByDefault(Return(RevisionList{revisions}));
     ON_CALL(io_, list_sources).WillByDefault(Return(std::vector<Result<SourceListing>>{listing_}));
-    const auto table = std::make_shared<SourceTable>();
-    EXPECT_TRUE(table->apply_lines(std::nullopt, sources_));
     const SliceJob job{.interval = {0, 10},
                        .sources = {{.listing = std::make_shared<SourceListing>(listing_)}},
-                       .table = table};
+                       .table = table_};
     return update_slice(job, sources_, io_).value().stored_manifest;
   }
 
@@ -45,6 +45,7 @@ class DamagedBlockTest : public testing::Test {
   SourceListing listing_{.version = {.index_id = 2},
                          .watermark_ns = 10,
                          .ranges = {{.begin_offset = 100, .end_offset = 400}}};
+  std::shared_ptr<SourceTable> table_ = std::make_shared<SourceTable>();
   testing::NiceMock<MockSliceIo> io_;
 };
 
@@ -83,6 +84,18 @@ TEST_F(DamagedBlockTest, UnionKeepsTheLostBlockAndFetchesTheOtherOneAgain) {
   const SliceManifest united = update_from({early, late}).value();
   EXPECT_EQ(united.get_state(), SourceState::kComplete);
   EXPECT_TRUE(united.includes_events(early.manifest) && united.includes_events(late.manifest));
+}
+
+TEST_F(DamagedBlockTest, ListingOfAnIndexThatWasRolledBackEndsNoGap) {
+  StoredRevision revision = make_revision(true, SourceState::kComplete, 300);
+  revision.manifest.sources[0].first_proof = {.watermark_ns = 20, .index_id = 2};
+  table_->records[0].rollbacks = {{.watermark_ns = 20, .index_id = 2}};
+  EXPECT_EQ(update_from({revision}), std::nullopt);
+  table_->records[0].rollbacks[0].watermark_ns = 19;
+  revision.manifest = update_from({revision}).value();
+  EXPECT_EQ(revision.manifest.get_state(), SourceState::kGap);
+  table_->records[0].rollbacks.clear();  // As on a merger that has not yet read the table.
+  EXPECT_EQ(update_from({revision}), std::nullopt);
 }
 
 TEST_F(DamagedBlockTest, EventsOfDamagedDataLeaveAGapInAnOlderCompleteRevision) {

@@ -228,6 +228,47 @@ def test_source_whose_disk_is_unmounted_after_its_listing_has_no_gap(
         server.shutdown()
 
 
+def test_slices_that_were_completed_after_a_rollback_get_a_gap_once_it_is_detected(
+    stream: DirectoryStream,
+) -> None:
+    def follow_next_second(from_ns: int, *mergers: str) -> int:
+        options = [*(mergers or stream.merger_options), "--from", from_ns]
+        return stream.run_command("follow", *options, "--to", from_ns + SECOND_NS).returncode
+
+    listing, snapshot = stream.directory / "a/curlew-index/listing", stream.directory / "snapshot"
+    stream.start_publishers("a")
+    stream.start_mergers("a a\n")
+    stream.wait_for_states(COMPLETE)
+    for name in ("merger0", "a"):
+        stream.kill_process(name)
+    snapshot.hardlink_to(listing)  # A snapshot of the block device preserves the inode.
+    stream.start_publishers("a")
+    # Only merger 1, which owns this slice, reads the later listings.
+    observed_ns = (time.time_ns() // SECOND_NS + 2) * SECOND_NS + SLICE_NS
+    observed = ["--from", observed_ns, "--to", observed_ns + SLICE_NS]
+    assert stream.run_command("follow", "--merger=merger1", *observed).returncode == 0
+    for name in ("merger1", "a"):
+        stream.kill_process(name)
+    (stream.directory / "merger1").rename(stream.directory / "unreachable")
+    snapshot.replace(listing)
+    lost_ns = time.time_ns() + SECOND_NS
+    stream.start_publishers("a")
+    start_merger_with_takeover(stream, "a a\n")
+    assert follow_next_second(lost_ns, "--merger=merger0") == 0
+    (stream.directory / "unreachable").rename(stream.directory / "merger1")
+    stream.start_merger(1, "a a\n")
+    wait_until(lambda: follow_next_second(lost_ns) == 1, "the gap")
+    wait_until(
+        lambda: stream.run_command("follow", *stream.merger_options, *observed).returncode == 0,
+        "the slice from before the rollback",
+    )
+    stream.wait_for_states(COMPLETE)
+    stream.kill_process("a")
+    shutil.rmtree(listing.parent)
+    stream.start_publishers("a")  # With --since.
+    wait_until(lambda: follow_next_second(lost_ns) == 0, "the end of the gap")
+
+
 def test_location_of_another_source_duplicates_no_event(stream: DirectoryStream) -> None:
     write_each_slice(stream, "b/feed.stamps")
     (stream.directory / "alias").symlink_to("b")
