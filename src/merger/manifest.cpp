@@ -91,10 +91,13 @@ bool MergedFile::has_gap() const {
 }
 
 SourceState MergedSource::get_state() const {
-  const bool is_satisfied =
-      membership.role == SourceRole::kExcluded ||
-      (membership.role == SourceRole::kAdjacent && coverage == SourceState::kGap);
-  const SourceState state = is_satisfied ? SourceState::kComplete : coverage;
+  if (membership.role == SourceRole::kExcluded) {
+    return SourceState::kComplete;
+  }
+  const SourceState state =
+      membership.role == SourceRole::kAdjacent && coverage == SourceState::kGap
+          ? SourceState::kComplete
+          : coverage;
   return std::ranges::any_of(files, &MergedFile::has_gap) ? std::min(state, SourceState::kGap)
                                                           : state;
 }

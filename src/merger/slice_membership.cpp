@@ -10,8 +10,10 @@ namespace {
 
 constexpr std::int64_t kMaxEventLeadNs = 60'000'000'000;
 
+/// Lost events count too.
 bool has_events(const MergedSource& source) {
-  return std::ranges::any_of(source.files, [](const auto& file) { return file.event_count != 0; });
+  return std::ranges::any_of(
+      source.files, [](const auto& file) { return file.event_count != 0 || file.has_gap(); });
 }
 
 SourceRole get_slice_role(const SourceRecord& record, const MergedSource* source,

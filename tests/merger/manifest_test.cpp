@@ -65,7 +65,9 @@ TEST(ManifestLatticeTest, IncludesEventsComparesTheSetsOfBlocks) {
 
 TEST(ManifestLatticeTest, LaterEditDecidesWhetherASourceIsExpected) {
   const auto make_revision = [](SourceMembership membership) {
-    return SliceManifest{.sources = {{.coverage = SourceState::kGap, .membership = membership}}};
+    return SliceManifest{.sources = {{.coverage = SourceState::kGap,
+                                      .files = {{.required_end_offset = 1}},
+                                      .membership = membership}}};
   };
   const SliceManifest corrected =
       join_manifests(make_revision({1}), make_revision({2, SourceRole::kExcluded}));
