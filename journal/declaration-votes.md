@@ -17,6 +17,9 @@ so it holds true time whatever the liars send.
 | With at most f ignored declarations, keep the test against the middle of the interval | Liars move that middle, and each false declaration that returns is one more liar. Removed, together with the limit of 200 us that it needed. |
 | Count the path's own server among the f + 1 | Two liars and one false declaration would then confirm each other. |
 
+A freeze that is longer than the round trips keeps the declarations, if f + 1 servers show it. Beside two liars, the first honest reply is already the contradiction, and `LiarSilenceTest` found that all declarations then stayed suspect.
+Each server's first exchange after the contradiction now counts too (`LongFreezeBesideTwoLiarsIsNoEvidenceAgainstTheDeclarations`).
+
 ## Cost
 
 A short freeze makes every declaration suspect. `DeclaredRouteTest` measures the time until they return, on paths of 400 us with 380 us declared:

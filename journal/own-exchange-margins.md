@@ -18,7 +18,7 @@
 
 - `ServerDriftTracker` limits the drift from one server's exchanges. The whole margin then applies from the tolerance on.
 - An offset is forgotten, and a liar is known, only if the bound without declarations excludes it. One set of margins serves both bounds, so the log needs no second one.
-- `PreviousBound` keeps the last interval before a contradiction. After a jump of the counter every server leaves it, and the margins are dropped. Liars in turns return to it, or leave two servers inside it, and the margins stay.
+- `PreviousBound` keeps the last interval before a contradiction. After a jump of the counter, more than f servers are outside it at one instant and hardly any contradicts them, and the margins are dropped. Liars in turns return to it, or leave two servers inside it, and the margins stay.
 - The calibration has each server's tracked interval, and has the margins even while there is no bound.
 - A mark with a margin is no contradiction, and neither is a reply that contradicts itself. That deletes the flag for explained marks, and closes [single-bad-replies](bug-single-bad-replies-end-answers.md) and [restart-counts-ended-lies](bug-restart-counts-ended-lies.md).
 
@@ -33,11 +33,14 @@ started with a shift that 0.6.0's manual called visible: twice the tolerance bey
 | --- | --- | --- |
 | 0.5.0 | 1,298 | 218 |
 | 0.6.0 | 1,493 | 303 |
-| Now | 138 | 0 |
+| Now | 136 | 0 |
 
-Of the 138, 104 are of the two kinds in which silence or a detour hides the end of a lie, and 27 have lies of 50 to 150 us. Twelve were right with 0.5.0, and three with 0.6.0.
+Of these, about 100 are of the two kinds in which silence or a detour hides the end of a lie, and 27 have lies of 50 to 150 us. Twelve were right with 0.5.0, and three with 0.6.0.
 Each follows [an invisible start](bug-lie-starts-without-its-margin.md#starts-that-no-rule-can-see).
 The earlier 23 traces cannot be identified without their generator. Six further sets of 5,184 seeds had one visible trace, wrong by 79 us: at 16 s polls behind queues of 60 us, its root distance fell by 235 us as the lie began.
+
+`LiarSilenceTest` in `tests/host/liar_silence_test.cpp` runs the whole `Host` twice, with two adversarial liars and with them silent, through outages, slow servers, freezes, reroutes and restarts.
+It compares the widths and the declarations, and checks true time under short turns. CI runs 120 seeds, and 1,500 passed.
 
 ## What failed
 
@@ -48,9 +51,13 @@ The earlier 23 traces cannot be identified without their generator. Six further 
 | The central half of the proved limits (not built) | While the rate ramps at the envelope's limit, the true drift is near one end, so all servers would shift at each slow poll. |
 | Keeping the margins after every contradiction (not built) | A frozen counter would cost 3 minutes of answers in place of 2 s. |
 | Keeping them after a contradiction that precedes the first bound | Three liars that returned left a bound 200 ms wide for 3 minutes. There is no earlier interval to keep, so those margins are dropped. |
+| Every server that overlaps the last interval supports it | Two distant servers then kept the margins of a 3 ms freeze for 3 minutes. One that also overlaps the new time now counts as silent. |
+| A jump once the *last* exchanges of f + 1 servers are outside it | Liars that fell silent counted, and a trace was wrong by 200 us. Their exchanges must now enclose one instant. |
+| A retracted end that recovers at the server's own drift limits | In the vote, the stale limit ages more slowly. 8 of 1,500 runs of the whole `Host` were wrong by a few microseconds. It now recovers at the narrower of the two. |
+| Own drift limits that age while a server alternates | After 10 minutes they were 70 ppm wide, and would have hidden the steps. They now stay while the shifts alternate. |
 | No free movement for relays at all | An honest relay got a margin of 61 us when one end narrowed after the other had aged. It may now use what its opposite end had already moved. |
 
-The limits that are used are the proved ones at polls under 2 s. At slower polls, slopes over 12 s or more also assume a constant route, inside the proved limits, and two shifts in one direction discard that assumption.
+The limits that are used are the proved ones at polls under 2 s. At slower polls, slopes over 12 s or more also assume a constant route, inside the proved limits, and three shifts in one direction discard that assumption.
 Six consecutive shifts in one direction show that even the proved limits were learned from a lie. The server then learns them again, and does not vote for 3 minutes.
 
 A first exchange behind a queue shows only a part of a lie. The next four now add what the same limit moves further, which removed the last visible trace.
@@ -68,5 +75,5 @@ A first exchange behind a queue shows only a part of a lie. The next four now ad
 Outside the fault model:
 
 - A host follows four of six servers that step together after 3 minutes, not 2 s. Five, or four beside a silent one, still take 2 s.
-- After a freeze that is shorter than two of the six round trips, the bound is wider by the freeze for 3 minutes, even if there was a contradiction.
+- Two liars that keep the time from before a freeze delay the recovery by 3 minutes. The packets are those of four liars in turns beside two honest servers.
 - A queue that changes its direction by one to two tolerances gets the whole margin.

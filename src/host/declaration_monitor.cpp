@@ -35,6 +35,28 @@ Interval<Duration> get_true_elapsed(const Bound& bound, CounterTime begin, Count
           end - begin + round_to_duration(max_gain_ns + 1)};
 }
 
+/// Returns the longest delays of `exchange` that `bound` permits, or std::nullopt if it is unset or
+/// too old.
+std::optional<MinDelays> find_max_delays(const Exchange& exchange,
+                                         const std::optional<Bound>& bound) {
+  if (!bound || exchange.counter_receive - bound->counter > kMaxProvedBoundAge) {
+    return std::nullopt;
+  }
+  const auto get_interval = [&bound](CounterTime counter) {
+    return TimeInterval{bound->earliest, bound->latest}.advance_by(
+        get_true_elapsed(*bound, bound->counter, counter));
+  };
+  const Duration server_error = get_max_honest_error(exchange);
+  return MinDelays{
+      exchange.server_receive + server_error - get_interval(exchange.counter_send).low,
+      get_interval(exchange.counter_receive).high - (exchange.server_transmit - server_error)};
+}
+
+/// Whether an exchange with `max_delays` is further from the bound than its own round trip.
+bool is_jump(const MinDelays& max_delays, Duration round_trip) {
+  return -std::min(max_delays.forward, max_delays.reverse) > std::max(round_trip, Duration::zero());
+}
+
 }  // namespace
 
 bool DeclarationMonitor::Path::is_cleared_by_new_server() const {
@@ -90,6 +112,9 @@ DeclarationAction DeclarationMonitor::check_exchange(const Exchange& exchange) {
   const CounterTime now = exchange.counter_receive;
   start_counter_ = start_counter_.value_or(now);
   const Duration round_trip = get_max_round_trip(exchange);
+  if (std::exchange(path.awaits_jump_check, false)) [[unlikely]] {
+    check_late_jump(exchange, round_trip);
+  }
   const bool has_conflict = compare_with_bound(exchange, round_trip);
   if (has_conflict) {
     clear_residence_suspicion(path);
@@ -145,39 +170,67 @@ void DeclarationMonitor::handle_short_round_trip(const Exchange& exchange) {
 }
 
 bool DeclarationMonitor::compare_with_bound(const Exchange& exchange, Duration round_trip) {
-  const CounterTime now = exchange.counter_receive;
-  if (!proved_bound_ || now - proved_bound_->counter > kMaxProvedBoundAge) {
+  const std::optional<MinDelays> max_delays = find_max_delays(exchange, proved_bound_);
+  if (!max_delays) {
     return false;
   }
-  const Duration server_error = get_max_honest_error(exchange);
-  const Duration max_forward_delay =
-      exchange.server_receive + server_error - get_proved_interval(exchange.counter_send).low;
-  const Duration max_reverse_delay =
-      get_proved_interval(now).high - (exchange.server_transmit - server_error);
   Path& path = paths_[exchange.server_index];
-  const Duration distance = -std::min(max_forward_delay, max_reverse_delay);
-  if (distance > std::max(round_trip, Duration::zero())) {
-    path.jump_counter = now;
+  if (is_jump(*max_delays, round_trip)) {
+    path.jump_counter = exchange.counter_receive;
   }
   // No declaration explains a negative delay.
-  return distance <= Duration::zero() && (max_forward_delay < path.min_delays.forward ||
-                                          max_reverse_delay < path.min_delays.reverse);
+  return std::min(max_delays->forward, max_delays->reverse) >= Duration::zero() &&
+         (max_delays->forward < path.min_delays.forward ||
+          max_delays->reverse < path.min_delays.reverse);
+}
+
+bool DeclarationMonitor::has_jump(CounterTime now) const {
+  return exceeds_liar_count(
+      [&](std::size_t index) { return is_recent(paths_[index].jump_counter, now); });
+}
+
+void DeclarationMonitor::check_late_jump(const Exchange& exchange, Duration round_trip) {
+  const std::optional<MinDelays> max_delays = find_max_delays(exchange, contradicted_bound_);
+  if (!max_delays || !is_jump(*max_delays, round_trip)) {
+    return;
+  }
+  paths_[exchange.server_index].jump_counter = exchange.counter_receive;
+  if (!has_jump(exchange.counter_receive)) {
+    return;
+  }
+  for (Path& path : paths_) {
+    if (path.is_contradiction_suspicion) {
+      set_state(path, DeclarationState::kTrusted);
+    }
+    path.jump_counter.reset();
+  }
+  contradicted_bound_.reset();
 }
 
 void DeclarationMonitor::handle_contradiction(CounterTime now) {
-  const bool is_jump = exceeds_liar_count(
-      [&](std::size_t index) { return is_recent(paths_[index].jump_counter, now); });
   for (Path& path : paths_) {
     clear_residence_suspicion(path);
-    if (!is_jump && path.state == DeclarationState::kTrusted && path.min_delays != MinDelays{}) {
+  }
+  if (has_jump(now)) {
+    forget_proved_bound();
+    return;
+  }
+  for (Path& path : paths_) {
+    const bool is_trusted =
+        path.state == DeclarationState::kTrusted && path.min_delays != MinDelays{};
+    if (is_trusted) {
       set_state(path, DeclarationState::kSuspect);
     }
+    path.is_contradiction_suspicion = is_trusted;
+    path.awaits_jump_check = true;
+    path.conflict_counter.reset();
   }
-  forget_proved_bound();
+  contradicted_bound_ = std::exchange(proved_bound_, std::nullopt);
 }
 
 void DeclarationMonitor::forget_proved_bound() {
   proved_bound_.reset();
+  contradicted_bound_.reset();
   for (Path& path : paths_) {
     path.conflict_counter.reset();
     path.jump_counter.reset();
@@ -229,11 +282,6 @@ void DeclarationMonitor::review_suspect_paths(std::span<const SourceDiagnostics>
   }
 }
 
-TimeInterval DeclarationMonitor::get_proved_interval(CounterTime counter) const {
-  return TimeInterval{proved_bound_->earliest, proved_bound_->latest}.advance_by(
-      get_true_elapsed(*proved_bound_, proved_bound_->counter, counter));
-}
-
 Duration DeclarationMonitor::get_max_elapsed(const Exchange& exchange) const {
   const Duration elapsed = exchange.counter_receive - exchange.counter_send;
   const double max_slowdown = settings_.envelope.max_nominal_error.ppb * 1e-9;
@@ -254,6 +302,7 @@ void DeclarationMonitor::set_state(Path& path, DeclarationState state) {
   if (state != DeclarationState::kSuspect) {
     clear_residence_suspicion(path);
   }
+  path.is_contradiction_suspicion = false;
   has_state_change_ |= std::exchange(path.state, state) != state;
 }
 

@@ -104,10 +104,12 @@ class DeclarationMonitor {
     std::optional<CounterTime> disproof_counter;
     /// The last exchange that was further from the proved bound than its own round trip.
     std::optional<CounterTime> jump_counter;
+    /// Whether the next exchange is the first since the contradiction of `contradicted_bound_`.
+    bool awaits_jump_check = false;
+    /// Whether that contradiction is the only evidence against the declaration.
+    bool is_contradiction_suspicion = false;
   };
 
-  /// Returns the proved limits on true time at `counter`. Requires `proved_bound_`.
-  [[nodiscard]] TimeInterval get_proved_interval(CounterTime counter) const;
   /// Returns the longest true time that `exchange` can have taken, whatever the server reports.
   [[nodiscard]] Duration get_max_elapsed(const Exchange& exchange) const;
   /// Returns the longest time that `exchange` can have spent on the network.
@@ -116,6 +118,9 @@ class DeclarationMonitor {
   void handle_short_round_trip(const Exchange& exchange);
   /// Returns whether `exchange` excludes the proved bound only because of its declared delays.
   bool compare_with_bound(const Exchange& exchange, Duration round_trip);
+  /// Ends the suspicion from the last contradiction once more votes than may lie show a jump.
+  void check_late_jump(const Exchange& exchange, Duration round_trip);
+  [[nodiscard]] bool has_jump(CounterTime now) const;
   void set_state(Path& path, DeclarationState state);
   void clear_residence_suspicion(Path& path);
   /// Returns whether `predicate` holds for the server indexes of more votes than may lie.
@@ -124,6 +129,8 @@ class DeclarationMonitor {
   EstimatorSettings settings_;
   std::vector<Path> paths_;
   std::optional<Bound> proved_bound_;
+  /// The one before the last contradiction. Beside liars, one honest server's jump causes that.
+  std::optional<Bound> contradicted_bound_;
   /// Of the first exchange.
   std::optional<CounterTime> start_counter_;
   bool has_declaration_ = false;

@@ -149,6 +149,16 @@ TEST_F(ContradictionTest, RecoversFromFrozenCounter) {
   EXPECT_EQ(get_diagnostics().contradiction_count, 1);
 }
 
+TEST_F(ContradictionTest, RecoversFromAFreezeThatTwoDistantServersCannotShow) {
+  for (const std::size_t index : {4, 5}) {
+    paths[index].forward_delay = paths[index].reverse_delay = 20ms;
+    paths[index].queue_mean = 3ms;
+  }
+  run_for(5min);
+  true_time += 3ms;
+  expect_recovery();
+}
+
 TEST_F(ContradictionTest, RecoversFromCounterJump) {
   counter += 1h;
   expect_recovery();

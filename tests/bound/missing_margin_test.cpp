@@ -105,6 +105,15 @@ TEST_F(MissingMarginTest, JumpAfterARetractionKeepsTrueTime) {
   EXPECT_EQ(start_next_lie(280us), 0);
 }
 
+TEST_F(MissingMarginTest, HourOfAlternatingStepsDoesNotHideTheNextOne) {
+  run_for(5min);
+  Duration& error = paths[kNextLiarIndex].server_error;
+  run_for(1h, [&] {
+    ASSERT_TRUE(error == 0s || get_diagnostics().sources[kNextLiarIndex].shift_margin >= error);
+    error = 80us - error;
+  });
+}
+
 TEST_F(MissingMarginTest, JumpOfAClaimedRelayWithinTwiceItsRootDistanceKeepsTrueTime) {
   set_delay(kNextLiarIndex, 20us);
   paths[kNextLiarIndex].is_relay = true;

@@ -125,20 +125,86 @@ TEST(WindowLengthTest, SilentSecondPathsDoNotShortenTheLifetime) {
   EXPECT_LT(run_polls(poll_intervals, 300us, 0, vote_indexes).max_age, kLiarWindow);
 }
 
-TEST(WindowLengthTest, PollIntervalsOfLiarsDoNotChangeTheLifetime) {
+TEST(WindowLengthTest, PollIntervalsOfLiarsDoNotShortenTheLifetime) {
   for (const auto& [honest_interval, expected_lifetime] :
        {std::pair{1s, 180s}, {5s, 180s}, {16s, 576s}, {64s, 720s}, {128s, 720s}}) {
     for (const Duration liar_interval : {0s, 1s, 64s, 1024s}) {
       std::vector<Duration> poll_intervals(6, honest_interval);
       poll_intervals[0] = poll_intervals[3] = liar_interval;
-      EXPECT_NEAR(to_seconds(run_polls(poll_intervals).max_age), to_seconds(expected_lifetime), 2)
-          << to_seconds(honest_interval) << " s, liars: " << to_seconds(liar_interval) << " s";
+      SCOPED_TRACE(testing::Message() << honest_interval.count()
+                                      << " s, liars: " << to_seconds(liar_interval) << " s");
+      const Duration max_age = run_polls(poll_intervals).max_age;
+      EXPECT_GE(max_age, expected_lifetime - 2s);
+      // Any two of the replying servers may be the liars. At slow polls, a move can widen the
+      // bound.
+      if (honest_interval <= 5s || liar_interval == 1s ||
+          (honest_interval == 16s && liar_interval == 0s)) {
+        EXPECT_LE(max_age, expected_lifetime + 2s);
+      } else if (liar_interval > 0s) {
+        EXPECT_LE(max_age, 722s);
+      }
     }
   }
 }
 
 TEST(WindowLengthTest, ThreeLiarsCannotExtendTheLifetimeWhileAQuorumHasShortPollIntervals) {
   EXPECT_LT(run_polls({64s, 64s, 64s, 1s, 1s, 1s}).max_age, kLiarWindow);
+}
+
+/// Runs two estimators, of which only the first gets the exchanges of servers 4 and 5. Returns the
+/// largest ratio of their widths. `prepare_second` gets the number of elapsed seconds.
+double measure_width_ratio(ScriptedNetwork& network, const std::array<Duration, 6>& poll_intervals,
+                           int duration_s, const std::function<void(int)>& prepare_second) {
+  BoundEstimator with_liars({.server_count = 6});
+  BoundEstimator without_liars({.server_count = 6});
+  double max_ratio = 0;
+  for (int second = 0; second < duration_s; ++second) {
+    prepare_second(second);
+    network.run_second(
+        [&](Exchange exchange) {
+          exchange.poll_interval = second >= 10 ? poll_intervals.at(exchange.server_index) : 1s;
+          with_liars.add_exchange(exchange);
+          if (exchange.server_index < 4) {
+            without_liars.add_exchange(exchange);
+          }
+        },
+        [&] {
+          const Bound bound = with_liars.update_bound(network.counter).value();
+          const Bound honest = without_liars.update_bound(network.counter).value();
+          max_ratio = std::max(max_ratio, to_seconds(bound.latest - bound.earliest) /
+                                              to_seconds(honest.latest - honest.earliest));
+        });
+  }
+  return max_ratio;
+}
+
+TEST(WindowLengthTest, WideLiarsThatCompleteAQuorumDoNotExpireTheHoldover) {
+  for (const Duration lie : {3ms, 30ms, 10'000ms}) {
+    ScriptedNetwork network;
+    network.paths[4].server_error = network.paths[5].server_error = lie + 200us;
+    network.paths[4].root_distance = network.paths[5].root_distance = lie;
+    EXPECT_LT(measure_width_ratio(network, {1s, 1s, 1s, 1s, 1s, 1s}, 1200,
+                                  [&](int second) {
+                                    network.paths[2].is_reachable = network.paths[3].is_reachable =
+                                        second < 300;
+                                  }),
+              1.05)
+        << to_seconds(lie);
+  }
+}
+
+// Each move may cost 2%, and the two windows move at different times.
+TEST(WindowLengthTest, FastLiarsDoNotShortenTheWindowOfSlowPolls) {
+  ScriptedNetwork network;
+  network.paths[4].root_distance = network.paths[5].root_distance = 10s;
+  EXPECT_LT(measure_width_ratio(network, {1s, 64s, 64s, 64s, 1s, 1s}, 3600,
+                                [&](int second) {
+                                  for (const std::size_t index : {1, 2, 3}) {
+                                    network.paths[index].is_reachable =
+                                        second < 10 || second % 64 == 0;
+                                  }
+                                }),
+            1.15);
 }
 
 TEST(WindowLengthTest, RestartKeepsALongWindowUntilAQuorumIsPolledMoreOften) {
@@ -257,15 +323,15 @@ TEST(BoundWindowTest, MoveThatWouldEndTheBoundIsRetriedOnlyAfterOneStep) {
   run_for(10s);
   network.set_on_all_paths(&ScriptedPath::is_reachable, false);
   run_for(4min);
-  EXPECT_TRUE(window.limit_length(kLiarWindow));
+  EXPECT_TRUE(window.limit_length({kLiarWindow, kLiarWindow}));
   EXPECT_EQ(window.get_log().get_window_start(), start);
 
   network.set_on_all_paths(&ScriptedPath::is_reachable, true);
   run_for(5s);
-  EXPECT_TRUE(window.limit_length(kLiarWindow));
+  EXPECT_TRUE(window.limit_length({kLiarWindow, kLiarWindow}));
   EXPECT_EQ(window.get_log().get_window_start(), start);
   run_for(20s);
-  EXPECT_TRUE(window.limit_length(kLiarWindow));
+  EXPECT_TRUE(window.limit_length({kLiarWindow, kLiarWindow}));
   EXPECT_GT(window.get_log().get_window_start(), start);
 }
 

@@ -189,9 +189,6 @@ TEST_F(DeclaredRouteTest, ThreeNearServersConfirmTheDeclarationsAfterAShortFreez
   run_for(1min);
   EXPECT_THAT(get_states(), Each(kTrusted));
   EXPECT_EQ(get_status().contradiction_count, 1U);
-  // The distant servers do not exclude the time before the freeze, so the shift margins stay.
-  EXPECT_LT(read_clock().get_bound_ns(), 250'000);
-  run_for(125s);
   EXPECT_LT(read_clock().get_bound_ns(), 50'000);
 }
 
@@ -213,6 +210,19 @@ TEST_F(DeclaredRouteTest, LongFreezeIsNoEvidenceAgainstTheDeclarations) {
   run_for(20s);
   EXPECT_TRUE(was_alarm_raised(AlarmKind::kContradiction));
   EXPECT_FALSE(was_alarm_raised(AlarmKind::kDeclarationDisproved));
+}
+
+// Beside two outvoted servers, the first honest reply after the freeze is the contradiction.
+TEST_F(DeclaredRouteTest, LongFreezeBesideTwoLiarsIsNoEvidenceAgainstTheDeclarations) {
+  synchronize_host();
+  set_server_errors(2, 90us);
+  run_for(4min);
+  servers[0].is_reachable = servers[1].is_reachable = false;
+  expected_error.reset();
+  freeze_machine(1s);
+  run_for(20s);
+  EXPECT_TRUE(was_alarm_raised(AlarmKind::kContradiction));
+  EXPECT_THAT(get_states(), Each(kTrusted));
 }
 
 TEST_F(DeclaredRouteTest, ShorterRouteIsDisprovedFromItsStepOn) {

@@ -75,7 +75,7 @@ void BoundEstimator::log_exchange(const Exchange& exchange, CounterTime now) {
 bool BoundEstimator::compare_with_previous_bound(const Exchange& exchange, CounterTime now) {
   const SourceMonitor& monitor = monitors_[exchange.server_index];
   previous_bound_->add_exchange(exchange, monitor.get_fresh_until());
-  if (previous_bound_->has_counter_jump(votes_, now)) {
+  if (previous_bound_->has_counter_jump(exchange.server_index, votes_, now)) {
     reset_monitors();
     return false;
   }
@@ -164,8 +164,7 @@ std::optional<Bound> BoundEstimator::update_bound(CounterTime now) {
   // In holdover, the window still ends at the last quorum.
   if (is_consistent && (fresh_until >= now || !get_snapshot()) &&
       now - window_->get_log().get_window_start() >= kLiarWindow) {
-    is_consistent = window_->limit_length(
-        compute_window_length(settings_.envelope, find_quorum_poll_interval(now)));
+    is_consistent = window_->limit_length(find_window_lengths(now));
   }
   if (!is_consistent) {
     handle_contradiction(now);
@@ -240,12 +239,24 @@ CounterTime BoundEstimator::find_fresh_until() const {
   return latest[votes_.get_liar_count()];
 }
 
-Duration BoundEstimator::find_quorum_poll_interval(CounterTime now) const {
-  return round_to_duration(votes_.find_honest_limit([&](std::size_t index) {
-    const SourceMonitor& monitor = monitors_[index];
-    return to_nanoseconds(now <= monitor.get_fresh_until() ? monitor.get_poll_interval()
-                                                           : kMaxIntegrationStep);
-  }));
+WindowLengths BoundEstimator::find_window_lengths(CounterTime now) const {
+  const auto is_fresh = [&](std::size_t index) {
+    return now <= monitors_[index].get_fresh_until();
+  };
+  const auto find_length = [&](std::size_t skipped_count) {
+    const double interval_ns =
+        votes_.tolerate_liars(skipped_count).find_honest_limit([&](std::size_t index) {
+          return to_nanoseconds(is_fresh(index) ? monitors_[index].get_poll_interval()
+                                                : kMaxIntegrationStep);
+        });
+    return compute_window_length(settings_.envelope, round_to_duration(interval_ns));
+  };
+  const std::size_t liar_count = votes_.get_liar_count();
+  const std::size_t fresh_count = votes_.count_votes(is_fresh);
+  return {
+      .min_length = find_length(liar_count),
+      .max_length = find_length(std::clamp(fresh_count, liar_count + 1, 2 * liar_count + 1) - 1),
+      .may_be_holdover = fresh_count <= 2 * liar_count};
 }
 
 void BoundEstimator::handle_counter_discontinuity() {

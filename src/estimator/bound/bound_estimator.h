@@ -107,8 +107,9 @@ class BoundEstimator {
   [[nodiscard]] bool has_common_shift(CounterTime now) const;
   /// Returns the counter value until which more agreeing servers are fresh than may lie.
   [[nodiscard]] CounterTime find_fresh_until() const;
-  /// Returns the shortest interval at which more fresh servers are polled than may lie.
-  [[nodiscard]] Duration find_quorum_poll_interval(CounterTime now) const;
+  /// Returns the window's length if all fresh servers are honest, and the longest that it could
+  /// have if the liars among them were silent.
+  [[nodiscard]] WindowLengths find_window_lengths(CounterTime now) const;
   [[nodiscard]] Bound make_bound(const BoundSnapshot& snapshot, CounterTime fresh_until) const;
 
   EstimatorSettings settings_;

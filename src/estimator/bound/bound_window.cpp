@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <limits>
 #include <utility>
 
 #include "estimator/bound/log_compaction.h"
@@ -23,16 +24,28 @@ constexpr double kSpacingShare = kSavedSpacingShare / 3;
 /// Limits the log's size while the window does not move.
 constexpr std::size_t kMaxNewRoundCount = 256;
 
+/// The default oscillator can drift this far in kLiarWindow, and any other one in its window. A
+/// holdover of that length is wider.
+constexpr double kWindowDriftNs = OscillatorEnvelope{}.rate_change_limit_ppb_per_s *
+                                  to_seconds(kLiarWindow) * to_seconds(kLiarWindow) / 2;
+constexpr double kAnyWidthNs = std::numeric_limits<double>::infinity();
+
+/// Merging rounds alone widens a bound by less.
+constexpr double kMaxHarmlessGrowth = 1.02;
+
+bool is_wider(const BoundSnapshot& next, const BoundSnapshot& current) {
+  return to_nanoseconds(next.time.get_width()) >
+             kMaxHarmlessGrowth * to_nanoseconds(current.time.get_width()) ||
+         next.drift.get_width() > kMaxHarmlessGrowth * current.drift.get_width();
+}
+
 }  // namespace
 
 Duration compute_window_length(const OscillatorEnvelope& envelope, Duration poll_interval) {
-  // The time in which the oscillator can drift as far as the default one in kLiarWindow.
-  constexpr double kWindowS = to_seconds(kLiarWindow);
-  constexpr double kDriftNs =
-      OscillatorEnvelope{}.rate_change_limit_ppb_per_s * kWindowS * kWindowS / 2;
   const double holdover_s =
-      std::max({kWindowS, std::sqrt(2 * kDriftNs / envelope.rate_change_limit_ppb_per_s),
-                kDriftNs / (2 * envelope.max_baseline_deviation.ppb)});
+      std::max({to_seconds(kLiarWindow),
+                std::sqrt(2 * kWindowDriftNs / envelope.rate_change_limit_ppb_per_s),
+                kWindowDriftNs / (2 * envelope.max_baseline_deviation.ppb)});
   // The drift limits need this many polls. Intervals of up to 5 s stay within kLiarWindow.
   constexpr int kPollCount = 36;
   return std::max(
@@ -60,10 +73,13 @@ bool BoundWindow::close_round(VoteRound round) {
     return true;
   }
   compacted_round_count_ = log_.rounds.size();
-  return move_window(log_.get_window_start());
+  return move_window(log_.get_window_start(), kAnyWidthNs);
 }
 
-bool BoundWindow::limit_length(Duration length) {
+bool BoundWindow::limit_length(const WindowLengths& lengths) {
+  const bool may_widen = bound_.get_counter() - log_.get_window_start() >= lengths.max_length;
+  const Duration length = may_widen ? lengths.max_length : lengths.min_length;
+  const double max_width_ns = lengths.may_be_holdover ? kWindowDriftNs : kAnyWidthNs;
   const CounterTime expiry = bound_.get_counter() - length;
   if (log_.get_window_start() > expiry || bound_.get_counter() < next_move_counter_) {
     return true;
@@ -71,10 +87,14 @@ bool BoundWindow::limit_length(Duration length) {
   // The start is a multiple of the step, so it does not depend on when a quorum allowed a move.
   const Duration step = length / kWindowStepCount;
   next_move_counter_ = bound_.get_counter() + kLiarWindow / kWindowStepCount;
-  return move_window(expiry + step - expiry.time_since_epoch() % step);
+  if (!may_widen) {
+    next_move_counter_ = std::min(next_move_counter_, log_.get_window_start() + lengths.max_length);
+  }
+  return move_window(expiry + step - expiry.time_since_epoch() % step,
+                     may_widen ? max_width_ns : 0);
 }
 
-bool BoundWindow::move_window(CounterTime min_start) {
+bool BoundWindow::move_window(CounterTime min_start, double max_width_ns) {
   std::optional<BoundWindow> moved = replay_log(compact_log(min_start, std::nullopt), settings_);
   if (!moved) {
     return false;
@@ -87,6 +107,12 @@ bool BoundWindow::move_window(CounterTime min_start) {
     // Inside the fault model, both hold the true time and the true drift.
     if (!next->time.overlaps_with(current->time) || !next->drift.overlaps_with(current->drift)) {
       return false;
+    }
+    if (is_wider(*next, *current) &&
+        to_nanoseconds(next->time.get_width()) +
+                next->drift.get_width() * to_seconds(kLiarWindow / kWindowStepCount) >=
+            max_width_ns) {
+      return true;
     }
   }
   *this = std::move(*moved);

@@ -12,6 +12,16 @@ namespace curlew {
 [[nodiscard]] Duration compute_window_length(const OscillatorEnvelope& envelope,
                                              Duration poll_interval);
 
+/// How far a move may shorten the window.
+struct WindowLengths {
+  /// It moves from this length on, unless that widens the bound.
+  Duration min_length{};
+  /// From this length on, it also moves if that widens the bound.
+  Duration max_length{};
+  /// Whether no length justifies a move that leaves the bound as wide as a holdover.
+  bool may_be_holdover = false;
+};
+
 /// The log of the last window and its bound.
 ///
 /// Invariant: get_bound() equals CausalBound::replay_log(get_log(), get_settings()). New inputs go
@@ -45,9 +55,9 @@ class BoundWindow {
   /// after a contradiction, and the object must then be replaced.
   [[nodiscard]] bool close_round(VoteRound round);
 
-  /// Shortens the window if it has reached `length` at the last vote, unless that ends the bound.
-  /// Each attempt replays the log, so the next one then waits for an eighth of kLiarWindow.
-  [[nodiscard]] bool limit_length(Duration length);
+  /// Shortens the window if it has reached one of `lengths` at the last vote, unless that ends the
+  /// bound. Each attempt replays the log, so the next one then waits for an eighth of kLiarWindow.
+  [[nodiscard]] bool limit_length(const WindowLengths& lengths);
 
   /// Returns the log with its rounds merged as far as the bound permits.
   [[nodiscard]] ExchangeLog make_saved_log() const;
@@ -75,8 +85,9 @@ class BoundWindow {
   /// `drift` is set for a log that is to be saved.
   [[nodiscard]] ExchangeLog compact_log(CounterTime min_start,
                                         const std::optional<DriftInterval>& drift) const;
-  /// Replaces the log by a compacted one that starts at `min_start` or later.
-  [[nodiscard]] bool move_window(CounterTime min_start);
+  /// Replaces the log by a compacted one that starts at `min_start` or later. A move that widens
+  /// the bound must leave it below `max_width_ns` until the next one.
+  [[nodiscard]] bool move_window(CounterTime min_start, double max_width_ns);
 
   EstimatorSettings settings_;
   ExchangeLog log_;

@@ -215,6 +215,14 @@ ExchangeLog start_moved_log(const ExchangeLog& log, CounterTime min_start) {
   return moved;
 }
 
+/// A full window that does not move keeps its lookahead. Narrower first drift limits could leave a
+/// liar's limits empty, and so remove a vote that had justified the last move.
+CounterTime find_lookahead_end(const ExchangeLog& log, CounterTime start) {
+  const CounterTime end =
+      log.lookahead_round_count > 0 ? log.rounds[log.lookahead_round_count - 1].counter : log.start;
+  return start == log.start && end - start > kLiarWindow / 3 ? end : CounterTime::max();
+}
+
 }  // namespace
 
 ExchangeLog make_compact_log(const ExchangeLog& log, const CompactionSettings& settings) {
@@ -230,6 +238,7 @@ ExchangeLog make_compact_log(const ExchangeLog& log, const CompactionSettings& s
   std::size_t first_index =
       std::ranges::lower_bound(rounds, min_send, {}, &VoteRound::counter) - rounds.begin();
   CounterTime last_kept = compact.start;
+  const CounterTime lookahead_end = find_lookahead_end(log, compact.start);
   for (std::size_t index = first_index; index < rounds.size(); ++index) {
     const VoteRound& round = rounds[index];
     const Duration age = rounds.back().counter - round.counter;
@@ -246,7 +255,8 @@ ExchangeLog make_compact_log(const ExchangeLog& log, const CompactionSettings& s
     }
     merger.append_merged_round(std::exchange(first_index, index + 1), index, compact);
     last_kept = round.counter;
-    compact.lookahead_round_count += round.counter - compact.start <= age ? 1 : 0;
+    compact.lookahead_round_count +=
+        round.counter - compact.start <= age && round.counter <= lookahead_end ? 1 : 0;
   }
   std::ranges::copy(log.get_exchanges(rounds.size()), std::back_inserter(compact.exchanges));
   return compact;

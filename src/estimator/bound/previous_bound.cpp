@@ -8,7 +8,9 @@ PreviousBound::PreviousBound(const BoundSnapshot& snapshot, const OscillatorEnve
                              std::span<const SourceMonitor> monitors)
     : snapshot_(snapshot), integrator_(envelope, snapshot.counter) {
   integrator_.reset_drift(snapshot.drift);
-  std::ranges::transform(monitors, support_expiries_.begin(), &SourceMonitor::get_reply_deadline);
+  for (std::size_t index = 0; index < monitors.size(); ++index) {
+    servers_[index].support_expiry = monitors[index].get_reply_deadline();
+  }
 }
 
 bool PreviousBound::excludes_interval(const TimeInterval& interval, CounterTime counter) const {
@@ -19,25 +21,50 @@ bool PreviousBound::excludes_interval(const TimeInterval& interval, CounterTime 
 }
 
 void PreviousBound::add_exchange(const Exchange& exchange, CounterTime fresh_until) {
-  const std::size_t index = exchange.server_index;
-  const TimeInterval limits{
-      exchange.server_transmit,
-      exchange.server_receive +
-          integrator_.get_elapsed(exchange.counter_send, exchange.counter_receive).high};
-  excluded_servers_[index] =
-      excludes_interval(limits.widen_by(get_max_honest_error(exchange)), exchange.counter_receive);
-  if (!excluded_servers_[index]) {
-    returned_servers_[index] = true;
-    support_expiries_[index] = fresh_until;
-  } else if (!returned_servers_[index]) {
-    support_expiries_[index] = {};
+  const TimeInterval limits =
+      TimeInterval{
+          exchange.server_transmit,
+          exchange.server_receive +
+              integrator_.get_elapsed(exchange.counter_send, exchange.counter_receive).high}
+          .widen_by(get_max_honest_error(exchange));
+  const Interval<Duration> elapsed = integrator_.get_increment(exchange.counter_receive);
+  const Duration mean = elapsed.low + elapsed.get_width() / 2;
+  Server& server = servers_[exchange.server_index];
+  server.last_limits = {limits.low - mean, limits.high - mean};
+  if (!excludes_interval(limits, exchange.counter_receive)) {
+    server = {.supporting_limits = server.last_limits, .support_expiry = fresh_until};
+    return;
+  }
+  const CounterTime counter = exchange.counter_receive;
+  server.excluded_period =
+      server.excluded_period.value_or(Interval<CounterTime>{counter, counter}).extend_to(counter);
+  // One exchange may fall into the server's turn by chance.
+  if (server.excluded_period->get_width() > Duration::zero() && !server.supporting_limits) {
+    server.support_expiry = {};
   }
 }
 
-bool PreviousBound::has_counter_jump(const VoteMap& votes, CounterTime now) const {
-  return votes.has_quorum([&](std::size_t index) { return excluded_servers_[index]; }) &&
-         votes.has_too_few_witnesses(
-             [&](std::size_t index) { return now < support_expiries_[index]; });
+bool PreviousBound::has_simultaneous_quorum(const VoteMap& votes) const {
+  return std::ranges::any_of(servers_, [&](const Server& last_to_leave) {
+    return last_to_leave.excluded_period && votes.has_quorum([&](std::size_t index) {
+      const std::optional<Interval<CounterTime>>& period = servers_[index].excluded_period;
+      return period && period->low <= last_to_leave.excluded_period->low &&
+             last_to_leave.excluded_period->low < period->high;
+    });
+  });
+}
+
+// A server whose limits are wide enough for both times supports neither.
+bool PreviousBound::has_counter_jump(std::size_t server_index, const VoteMap& votes,
+                                     CounterTime now) const {
+  const TimeInterval& new_limits = servers_[server_index].last_limits;
+  return excludes_server(server_index) && has_simultaneous_quorum(votes) &&
+         votes.has_too_few_witnesses([&](std::size_t index) {
+           const Server& server = servers_[index];
+           return now < server.support_expiry &&
+                  !(server.supporting_limits &&
+                    server.supporting_limits->overlaps_with(new_limits));
+         });
 }
 
 }  // namespace curlew

@@ -1,7 +1,7 @@
 #pragma once
 
 #include <array>
-#include <bitset>
+#include <optional>
 #include <span>
 
 #include "estimator/bound/exchange_log.h"
@@ -28,20 +28,30 @@ class PreviousBound {
 
   /// Whether the server's last exchange is outside the interval.
   [[nodiscard]] bool excludes_server(std::size_t server_index) const {
-    return excluded_servers_[server_index];
+    return servers_[server_index].excluded_period.has_value();
   }
 
-  /// Whether more votes have left the interval than may lie, and too few others support it.
-  [[nodiscard]] bool has_counter_jump(const VoteMap& votes, CounterTime now) const;
+  /// Whether more votes than may lie were outside the interval at one instant, and too few others
+  /// support it against the last exchange of `server_index`.
+  [[nodiscard]] bool has_counter_jump(std::size_t server_index, const VoteMap& votes,
+                                      CounterTime now) const;
 
  private:
+  /// The times are limits of one exchange, minus the counter and its mean drift since `snapshot_`.
+  struct Server {
+    /// From the first to the last of the latest exchanges that are all outside the interval.
+    std::optional<Interval<CounterTime>> excluded_period;
+    TimeInterval last_limits;
+    /// Of the last exchange inside the interval, since the contradiction.
+    std::optional<TimeInterval> supporting_limits;
+    CounterTime support_expiry;
+  };
+
+  [[nodiscard]] bool has_simultaneous_quorum(const VoteMap& votes) const;
+
   BoundSnapshot snapshot_;
   DriftIntegrator integrator_;
-  std::bitset<kMaxServerCount> excluded_servers_;
-  /// The servers with an exchange inside the interval since the contradiction.
-  std::bitset<kMaxServerCount> returned_servers_;
-  /// By server index, the counter value until which the server supports the interval.
-  std::array<CounterTime, kMaxServerCount> support_expiries_{};
+  std::array<Server, kMaxServerCount> servers_;
 };
 
 }  // namespace curlew

@@ -13,6 +13,9 @@ constexpr Duration kMaxBlockLength = std::chrono::seconds{6};
 /// Over a shorter time, a small change of the route would give a large error of the slope.
 constexpr Duration kMinAssumedSpan = std::chrono::seconds{12};
 
+/// Shifts that follow each other within this time leave no span that could narrow the limits.
+constexpr Duration kMaxAlternationInterval = std::chrono::seconds{30};
+
 }  // namespace
 
 DriftInterval ServerDriftTracker::get_drift(CounterTime counter,
@@ -50,6 +53,25 @@ void ServerDriftTracker::add_sample(const Sample& sample, const DriftIntegrator&
   if (sample_count_ > 1) {
     measure_drift(integrator);
   }
+}
+
+// Wrong limits cause shifts in one direction. A server that alternates must not be able to widen
+// its limits until they hide its steps, so they do not age meanwhile.
+void ServerDriftTracker::handle_shift(CounterTime counter, int repeat_count,
+                                      const DriftIntegrator& integrator) {
+  discard_samples();
+  if (!drift_ || !proved_drift_) {
+    return;
+  }
+  const double change = integrator.get_max_drift_change(to_seconds(abs(counter - counter_)));
+  proved_drift_ = proved_drift_->widen_by(change);
+  drift_ = repeat_count >= 2 ? *proved_drift_ : drift_->widen_by(change);
+  if (repeat_count == 0 && counter - shift_counter_ < kMaxAlternationInterval &&
+      drift_->overlaps_with(shift_drift_)) {
+    drift_ = drift_->intersect_with(shift_drift_);
+  }
+  shift_drift_ = *drift_;
+  counter_ = shift_counter_ = counter;
 }
 
 void ServerDriftTracker::measure_drift(const DriftIntegrator& integrator) {

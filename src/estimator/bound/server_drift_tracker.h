@@ -39,8 +39,8 @@ class ServerDriftTracker {
   /// Keeps the limits, but measures no slope from an earlier sample to a later one.
   void discard_samples() { sample_count_ = 0; }
 
-  /// Discards what rests on the samples' `constant_width`.
-  void discard_assumption() { drift_ = proved_drift_; }
+  /// Discards the samples. `repeat_count` earlier shifts in a row had the same direction.
+  void handle_shift(CounterTime counter, int repeat_count, const DriftIntegrator& integrator);
 
  private:
   static constexpr std::size_t kMaxSampleCount = 12;
@@ -53,6 +53,9 @@ class ServerDriftTracker {
   std::optional<DriftInterval> proved_drift_;
   /// Inside `proved_drift_`. They hold while the route is constant between shifts.
   std::optional<DriftInterval> drift_;
+  /// The value of `drift_` at the last shift.
+  DriftInterval shift_drift_;
+  CounterTime shift_counter_;
   /// The narrowest sample of each block of time, oldest first.
   std::array<Sample, kMaxSampleCount> samples_{};
   std::size_t sample_count_ = 0;

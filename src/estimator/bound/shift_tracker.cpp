@@ -118,6 +118,13 @@ void ShiftTracker::advance_limits(CounterTime counter, const TimeInterval& measu
   limits_ = limits_->advance_by(elapsed);
   ends_.low.growth += elapsed.get_width();
   ends_.high.growth += elapsed.get_width();
+  // In the vote, the server's tightest limits age at the bound's drift limits. Wider ones do not
+  // count, because a replay of a young window narrows them.
+  const Interval<Duration> voted = integrator.get_elapsed(last, counter_);
+  ends_.low.retraction =
+      clamp_offset(ends_.low.retraction + std::max(voted.low - elapsed.low, Duration{}));
+  ends_.high.retraction =
+      clamp_offset(ends_.high.retraction + std::max(elapsed.high - voted.high, Duration{}));
 }
 
 bool ShiftTracker::add_exchange(const Exchange& exchange, Duration poll_interval,
@@ -184,12 +191,11 @@ bool ShiftTracker::add_exchange(const Exchange& exchange, Duration poll_interval
 void ShiftTracker::complete_shift(Duration shift, const Interval<Duration>& movements) {
   if (shift != Duration::zero()) [[unlikely]] {
     const bool is_forward = shift > Duration::zero();
-    if (std::exchange(was_shift_forward_, is_forward) != is_forward ||
-        added_count_ > shift_end_count_) {
+    const bool is_repeated = std::exchange(was_shift_forward_, is_forward) == is_forward;
+    repeated_shift_count_ =
+        is_repeated ? std::min(repeated_shift_count_, kMaxConsecutiveShiftCount) + 1 : 0;
+    if (!is_repeated || added_count_ > shift_end_count_) {
       shift_surplus_ = {};
-    } else {
-      // Repeated shifts may come from wrong drift limits.
-      drift_.discard_assumption();
     }
     shift_surplus_ = clamp_offset(shift_surplus_ + clamp_offset(abs(shift)));
     shift_end_count_ = added_count_ + kShiftExchangeCount;
@@ -211,7 +217,7 @@ void ShiftTracker::update_drift(const ServerDriftTracker::Sample& sample, Durati
   } else {
     consecutive_shift_count_ = shift > Duration::zero() ? std::max(consecutive_shift_count_, 0) + 1
                                                         : std::min(consecutive_shift_count_, 0) - 1;
-    drift_.discard_samples();
+    drift_.handle_shift(counter_, repeated_shift_count_, integrator);
   }
   if (std::abs(consecutive_shift_count_) == kMaxConsecutiveShiftCount) [[unlikely]] {
     // Further steps will pass for drift, so the server must not vote until the earlier lies expire.

@@ -44,7 +44,8 @@ class ShiftTracker {
 
   [[nodiscard]] SavedShifts save_shifts(const DriftIntegrator& integrator) const;
 
-  /// Returns whether `exchange` shows a shift. Of `integrator`, it reads only the envelope.
+  /// Returns whether `exchange` shows a shift. That depends only on the envelope of `integrator`,
+  /// which is the bound's.
   bool add_exchange(const Exchange& exchange, Duration poll_interval,
                     const DriftIntegrator& integrator, const ExclusionTest& is_excluded);
 
@@ -72,7 +73,7 @@ class ShiftTracker {
     /// True time is within this distance of the end, and twice the server's error: the path's
     /// width, without any detour that only the opposite direction has taken.
     Duration direct_width = kMaxShiftOffset;
-    /// How far shifts have left the end outside the server's tightest limit.
+    /// How far the end is outside the server's tightest limit in the vote.
     Duration retraction{};
     /// How far the last exchange's limit was outside the end.
     Duration slack{};
@@ -120,6 +121,8 @@ class ShiftTracker {
   /// The latest exchanges that all shifted in one direction; negative if that is backward.
   int consecutive_shift_count_ = 0;
   bool was_shift_forward_ = false;
+  /// The shifts in that direction before the last one, with or without exchanges in between.
+  int repeated_shift_count_ = 0;
   /// By how much the last shifts exceed the movement of the limit that showed them.
   Duration shift_surplus_{};
   /// The value of `added_count_` up to which that movement belongs to the shift.
