@@ -21,7 +21,7 @@ passed, and *assumptions* that it rests on. One rule covers them all: the old ch
 | A split group | The first new vote keeps its exchanges | Vote indexes in each logged round: a new format and a slower replay. Both leave one vote for the group; the choice loses the other members' tighter limits. |
 | The deadline | A shortened copy of the segment | A new segment with the old limits: the audit would attribute it to the new settings. |
 | Committing that copy | First a successor without answers at the deadline, then the copy with `head` even | The ordinary commit: the copy starts in the past, so readers have no answer while `head` is odd. The copy alone with `head` even: a writer that stalls past the deadline and is then killed would understate the served time. |
-| A calibration of 0.6.0 | It is evidence of no check, and of no assumption that has ended | Assume the same checks: an upgrade that also adds a key would keep a forged time. Drop everything: every host in an outage would lose its holdover. |
+| A calibration of 0.6.0 | Its terms count as unchanged | Take it as evidence of no check. That was built first, and a model tester found that an upgrade with an unchanged file then cost each relay and each keyed host a whole detour, and a PTP host five gaps without any fault. |
 
 The formats keep their versions, because the new fields have tags.
 
@@ -30,13 +30,12 @@ The formats keep their versions, because the new fields have tags.
 - A stronger declaration, a new server or a new order of the entries now replays the window too. Answers are the same, but the history records a withdrawal, so refinement does not cross that instant.
   An interval that came from a calibration of version 5 or earlier ends at such a change.
 - Each withdrawal takes two of the page's 64 slots.
-- An upgrade costs the servers with `key`, `nts`, `relay` or PTP their saved exchanges. The page bridges 1.5 s, and a host that needs those servers and cannot reach them loses its holdover.
 - Hosts whose settings do not change run the same estimator on the same inputs.
 
 ## Limit
 
-The restart that upgrades from 0.6.0 cannot see that it also removes `max_slew_ppm`, `single_link`, `interleaved` or trust in a NIC's clock, because that release recorded none of them.
-The old exchanges then count for the rest of their window.
+The restart that upgrades from 0.6.0 cannot see that it also changes a term, such as a key or `max_slew_ppm`, because the files are the same with and without that change.
+The old exchanges then count for the rest of their window, as they do in 0.6.0.
 
 ## Tests
 

@@ -136,9 +136,8 @@ ServerMask find_invalidated_servers(const std::vector<SavedServer>& previous,
       continue;
     }
     const SavedServer& source = previous[*state_index];
-    bool is_valid = current[index]
-                        .terms.value_or(ExchangeTerms{})
-                        .admits_exchanges_of(source.terms.value_or(ExchangeTerms{}));
+    const std::optional<ExchangeTerms>& terms = current[index].terms;
+    bool is_valid = !source.terms || !terms || terms->admits_exchanges_of(*source.terms);
     for (std::size_t other = 0; is_valid && other < index; ++other) {
       const std::optional<std::size_t> other_state = state_indexes[other];
       is_valid = !other_state || invalidated_servers[other] ||

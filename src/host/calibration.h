@@ -72,7 +72,7 @@ struct SavedServer {
   DeclarationState declaration_state = DeclarationState::kTrusted;
   /// Of `max_error`. Versions before 6 lack it.
   HealthyState healthy_state;
-  /// Releases before 0.7.0 did not store them, which is evidence of no check.
+  /// Releases before 0.7.0 did not store them, and an upgrade takes them as unchanged.
   std::optional<ExchangeTerms> terms;
 
   bool operator==(const SavedServer&) const = default;

@@ -139,7 +139,7 @@ Host::Host(const HostSettings& settings, const LoadedCalibrations& calibrations,
   state_->pending_rejection_message = describe_rejected_state(calibrations, plan, is_restored);
   state_->is_load_pending = calibrations.is_pending;
   const std::optional<BoundAssumptions> saved =
-      plan.is_same_counter_run ? BoundAssumptions::load_record(*plan.calibration) : std::nullopt;
+      plan.calibration != nullptr ? BoundAssumptions::load_record(*plan.calibration) : std::nullopt;
   state_->check_assumptions(saved,
                             settings.settings_record
                                 ? read_settings_record(*settings.settings_record)

@@ -103,8 +103,8 @@ struct Host::State {
   void apply_identities();
   /// Follows each start, reload and change of an address. Corrects the bound if it rests on other
   /// settings than the current ones. If the page does, ends its answers and returns true.
-  /// `state_indexes` refer to `of_bound`. An unset record means that there is no bound, or that
-  /// nothing is known about the page.
+  /// `state_indexes` refer to `of_bound`. An unset record means that there is no saved state, or
+  /// that nothing is known about the page.
   bool check_assumptions(const std::optional<BoundAssumptions>& of_bound,
                          const std::optional<BoundAssumptions>& of_page,
                          const StateIndexes& state_indexes);

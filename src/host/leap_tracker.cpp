@@ -165,6 +165,24 @@ void LeapTracker::restore_cancellation(const LeapState& later_state) {
   }
 }
 
+void LeapTracker::revoke_decision(const std::optional<Estimate>& estimate, CounterTime now) {
+  reset_votes(vote_table_);
+  const int previous_direction = state_.direction;
+  if (!estimate) {
+    state_ = {.offset = state_.offset};
+  } else if (state_.leap_time != UnixTime{}) {
+    const UnixTime month_end =
+        state_.direction != 0 ? state_.leap_time : find_previous_month_end(state_.leap_time);
+    // After midnight, a quorum's replies would have contradicted a wrong decision.
+    if (const Duration elapsed = estimate->time - state_.offset - month_end;
+        elapsed < kMaxLeapDuration ||
+        (elapsed < kLiarWindow && estimate->bound.fresh_until < now)) {
+      state_ = {.offset = state_.offset, .leap_time = month_end};
+    }
+  }
+  needs_save_ = needs_save_ || state_.direction != previous_direction;
+}
+
 void LeapTracker::forget_month_end() {
   if (state_.direction == 0) {
     state_.leap_time = {};

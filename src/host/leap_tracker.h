@@ -63,6 +63,9 @@ class LeapTracker {
   /// Returns whether a denial has become final, or the direction has changed, since the last call.
   [[nodiscard]] bool take_save_request() { return std::exchange(needs_save_, false); }
 
+  /// Discards the votes and each decision on which the time still rests, because the servers or the
+  /// quorum that made it may no longer count. `estimate` is unset if there is no bound.
+  void revoke_decision(const std::optional<Estimate>& estimate, CounterTime now);
   /// Call when the estimator has discarded its time, which can then cross no month end.
   void forget_month_end();
   void handle_counter_discontinuity();

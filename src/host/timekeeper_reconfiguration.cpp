@@ -82,6 +82,8 @@ void Timekeeper::apply_correction(const HostSettings& settings, bool is_envelope
   if (!has_bound()) {
     discard_bound();
   }
+  leap_tracker_.revoke_decision(has_bound() ? estimator_->update_estimate(now_) : std::nullopt,
+                                now_);
 }
 
 void Timekeeper::start_withdrawal() {

@@ -135,6 +135,58 @@ TEST_F(LeapSecondTest, UnsavedCancellationOfADeletedSecondOutlastsARestart) {
   run_for(1min);
 }
 
+enum class SettingsChange : std::uint8_t { kReload, kRestart, kKillAfterReload, kReboot };
+
+/// Two servers adopt a false leap second, or deny a true one, while one liar is tolerated.
+class RevokedDecisionTest : public LeapSecondTest,
+                            public testing::WithParamInterface<SettingsChange> {
+ protected:
+  /// Tolerates two liars from `lead` before midnight on, and hears no server until after it.
+  void raise_liar_count(Duration lead) {
+    run_for(kMidnight - lead - true_time);
+    stop_servers(6);
+    settings.tolerated_liars = 2;
+    if (GetParam() == SettingsChange::kReload || GetParam() == SettingsChange::kKillAfterReload) {
+      host->reconfigure(settings, read_counter());
+      run_for(1us);
+    }
+    if (GetParam() == SettingsChange::kReboot) {
+      reboot_machine(100ms);
+    }
+    if (GetParam() != SettingsChange::kReload) {
+      kill_host();
+      start_host();
+    }
+    run_for(10ms);
+    EXPECT_FALSE(get_status().pending_leap_time);
+    run_for(lead + 5s);
+    EXPECT_FALSE(read_clock().has_time());
+  }
+};
+
+TEST_P(RevokedDecisionTest, AdoptionDoesNotOutlastItsQuorum) {
+  settings.tolerated_liars = 1;
+  servers[0].modify_reading = servers[1].modify_reading = announce_insertion;
+  start_before_midnight(0);
+  ASSERT_TRUE(get_status().pending_leap_time);
+  raise_liar_count(30s);
+}
+
+TEST_P(RevokedDecisionTest, DenialDoesNotOutlastItsQuorum) {
+  settings.tolerated_liars = 1;
+  start_before_midnight(0);
+  run_for(2min);
+  for (TestServer& server : std::span(servers).subspan(2)) {
+    server.is_reachable = false;
+  }
+  raise_liar_count(2500ms);
+}
+
+INSTANTIATE_TEST_SUITE_P(Methods, RevokedDecisionTest,
+                         testing::Values(SettingsChange::kReload, SettingsChange::kRestart,
+                                         SettingsChange::kKillAfterReload,
+                                         SettingsChange::kReboot));
+
 /// The parameter moves the periodic saves by that many seconds.
 class FinalDenialTest : public LeapSecondTest, public testing::WithParamInterface<int> {};
 

@@ -182,14 +182,16 @@ TEST_F(UpgradeTest, UnauthenticatedExchangesKeepTheAnswers) {
   EXPECT_EQ(unanswered_probe_count, 0);
 }
 
-TEST_F(UpgradeTest, ExchangesWithoutARecordOfAKeyDoNotCountUnderOne) {
-  synchronize_host();
+TEST_F(UpgradeTest, ExchangesOfARelayWithKeysKeepTheAnswers) {
+  const SymmetricKey key{1, Bytes(kAes128KeySize, 7)};
+  set_server_keys({&key, 1});
+  settings.is_relay = true;
   for (ServerSettings& server : settings.servers) {
-    server.association.key = SymmetricKey{1, Bytes(kAes128KeySize, 7)};
+    server.association.key = key;
   }
+  synchronize_host();
   upgrade_silent_host();
-  EXPECT_FALSE(read_clock().has_time());
-  EXPECT_TRUE(host->get_progress().loaded_calibration);
+  EXPECT_EQ(unanswered_probe_count, 0);
 }
 
 }  // namespace
