@@ -6,4 +6,5 @@
 - **Fix.** Each discontinuity, contradiction, retraction, undecided month end and new page changes an *epoch* in the file `distrust`. A saved bound is restored only if its calibration has the same epoch. A second epoch does that for the rate after a VMClock disruption.
 - **Rejected.** The counter value of the interruption: after a backward jump it is lower than that of the invalid save. An immediate save: the disk may be full.
 - **Cost.** A kill before the next save, at most 10 s later, resumes without a bound. The old page answers meanwhile. Without the file, only the page's segments show an interruption.
+- **Follow-up.** A model tester found that a late load after a reboot rejected every rate that was saved after an earlier migration, because the new `distrust` had the epoch 0. That value now means that no disruption is known. `LateLoadResumesARateThatWasSavedAfterAMigration` shows it.
 - **Test.** `CounterFaultTest.RestartRestoresNoBoundFromBeforeAnInterruption`.

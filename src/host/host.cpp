@@ -59,7 +59,7 @@ std::string describe_rejected_state(const LoadedCalibrations& calibrations, cons
   if (plan.calibration == nullptr) {
     return "the calibration is from another machine";
   }
-  if (plan.get_saved_epochs().rate != plan.epochs.rate) {
+  if (plan.has_outdated_rate()) {
     return "the calibration is from before a disruption of the counter";
   }
   return plan.is_same_oscillator ? "the estimator rejected the calibration's state"

@@ -28,6 +28,11 @@ struct ResumePlan {
   [[nodiscard]] StateEpochs get_saved_epochs() const {
     return calibration->epochs.value_or(StateEpochs{});
   }
+
+  /// Requires a calibration. A rate epoch of 0 means that no disruption is known, as in a new boot.
+  [[nodiscard]] bool has_outdated_rate() const {
+    return epochs.rate != 0 && epochs.rate != get_saved_epochs().rate;
+  }
 };
 
 /// The result points into `calibrations`.

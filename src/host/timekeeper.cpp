@@ -59,8 +59,7 @@ Timekeeper::Timekeeper(const HostSettings& settings, const ResumePlan& plan, Vot
                     plan.calibration != nullptr ? plan.calibration->leap_state : LeapState{}) {
   set_relay(settings.is_relay);
   create_estimator(settings);
-  if (plan.calibration != nullptr && plan.is_same_oscillator &&
-      plan.get_saved_epochs().rate == epochs_.rate) {
+  if (plan.calibration != nullptr && plan.is_same_oscillator && !plan.has_outdated_rate()) {
     has_restored_estimator_ = restore_estimator(*estimator_, plan, state_indexes, now_);
   }
   if (const std::optional<Rate> rate = estimator_->get_diagnostics(now_).local_rate;

@@ -147,6 +147,20 @@ TEST_F(CounterFaultTest, RestartRestoresNoBoundFromBeforeAnInterruption) {
   }
 }
 
+TEST_F(CounterFaultTest, LateLoadResumesARateThatWasSavedAfterAMigration) {
+  synchronize_host();
+  report_freeze(300ms);
+  run_for(1min);
+  reboot_machine(1min);
+  is_load_stalled = true;
+  start_host();
+  run_for(1s);
+  kill_host();
+  is_load_stalled = false;
+  start_host();
+  EXPECT_TRUE(host->get_progress().loaded_calibration);
+}
+
 TEST_F(CounterFaultTest, ShortFreezeIsDetectedSoonOnQueuedPaths) {
   set_one_way_delay(200us);
   for (TestServer& server : servers) {
