@@ -157,10 +157,14 @@ class __attribute__((visibility("hidden"))) Clock::Attachments : public PageIden
     return PageState::kAttached;
   }
 
-  /// Returns whether it has replaced a missing or unusable page with that of `other`.
+  /// Returns whether it has taken the attachment of `other`, in the place of a missing or unusable
+  /// page, or of the same page without its VMClock device.
   bool adopt_page(const Attachments& other) {
     const PageAttachment* source = other.get_current();
-    if (is_usable(get_current()) || !is_usable(source)) {
+    const PageAttachment* current = get_current();
+    if (!is_usable(source) ||
+        (is_usable(current) && (current->mapping.file != source->mapping.file ||
+                                current->disruption_marker || !source->disruption_marker))) {
       return false;
     }
     auto* const attachment = new PageAttachment{

@@ -10,6 +10,8 @@ namespace curlew {
 
 /// In Segment::flags: the target line of a segment without answers is an estimate.
 inline constexpr std::uint32_t kEstimateFlag = 4;
+/// In Segment::flags: a second is inserted before the first midnight after `target_time_ns`.
+inline constexpr std::uint32_t kLeapInsertionFlag = 8;
 
 /// What the host knew about the time of a counter value, in descending order of strength.
 enum class TimeEvidence : std::uint8_t {
@@ -117,6 +119,26 @@ struct UnsharedMemory {
       scale_ticks(segment.slew_ticks - ticks, segment.slew_slope));
 }
 
+/// Returns the first midnight UTC after `time_ns`, modulo 2^64.
+[[nodiscard]] constexpr std::int64_t find_next_midnight_ns(std::int64_t time_ns) {
+  constexpr std::int64_t kDayNs = 86'400'000'000'000;
+  return static_cast<std::int64_t>(__int128_t{time_ns} - time_ns % kDayNs + kDayNs);
+}
+
+/// Holds an estimate of `segment` at midnight for an inserted second, as its successor will.
+[[nodiscard]] constexpr std::int64_t apply_inserted_second(const Segment& segment,
+                                                           std::int64_t time_ns) {
+  constexpr std::uint64_t kInsertedNs = 1'000'000'000;
+  if ((segment.flags & kLeapInsertionFlag) == 0) [[likely]] {
+    return time_ns;
+  }
+  const std::int64_t midnight_ns = find_next_midnight_ns(segment.target_time_ns);
+  return time_ns <= midnight_ns
+             ? time_ns
+             : time_ns - static_cast<std::int64_t>(
+                             std::min(get_distance_ns(midnight_ns, time_ns), kInsertedNs));
+}
+
 /// As evaluate_recorded_time(), but gives the proved interval also where `segment` has an answer.
 [[nodiscard]] inline RecordedTime evaluate_wide_time(const Segment& segment,
                                                      std::uint64_t counter) {
@@ -131,7 +153,8 @@ struct UnsharedMemory {
   const std::int64_t time_ns = evaluate_estimate(segment, counter);
   const WideExtension extension = WideExtension::decode_flags(segment.flags);
   if (ticks >= extension.span_ticks) {
-    return {.evidence = TimeEvidence::kEstimate, .time_ns = time_ns};
+    return {.evidence = TimeEvidence::kEstimate,
+            .time_ns = apply_inserted_second(segment, time_ns)};
   }
   const std::uint64_t spread =
       scale_ticks(ticks, get_wide_curvature(segment)) + extension.slope_margin;

@@ -81,6 +81,7 @@ void apply_leap_second(const Publication& input, Segment& segment) {
        {&segment.target_time_ns, &segment.earliest_ns, &segment.latest_ns}) {
     *time_ns -= input.leap_seconds * kSecondNs;
   }
+  segment.flags &= ~kLeapInsertionFlag;
 }
 
 /// Ends the answers of `segment` at the expiry, the ceiling and the leap, or moves it past the
@@ -304,6 +305,10 @@ Segment build_segment(const SegmentStart& start, const Publication& publication,
 
   if (publication.relay_state) {
     store_relay_state(*publication.relay_state, segment);
+  }
+  if (publication.leap_seconds > 0 &&
+      publication.leap_time_ns == find_next_midnight_ns(segment.target_time_ns)) {
+    segment.flags |= kLeapInsertionFlag;
   }
   segment.flags |= encode_wide_extension(publication, segment, age, change_per_tick);
   Segment wide_segment = segment;

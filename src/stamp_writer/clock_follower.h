@@ -24,6 +24,9 @@ class ClockFollower {
 
   [[nodiscard]] const std::filesystem::path* get_directory() const { return directory_; }
   [[nodiscard]] std::uint64_t read_counter() const { return clock_.read_counter(); }
+  [[nodiscard]] std::optional<CounterKind> get_counter_kind() const {
+    return clock_.get_counter_kind();
+  }
   /// The process may be unable to open the page again, as after chroot() or setuid().
   void adopt_page(const Clock& clock) const { clock_.adopt_page(clock); }
 

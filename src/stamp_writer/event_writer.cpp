@@ -118,12 +118,41 @@ int EventWriter::append_counter(const Clock& clock, std::uint64_t counter, Sourc
       error_number != 0) {
     return error_number;
   }
-  if (counter != 0 && adopted_directory_ != clock.get_runtime_directory() &&
-      producer_clock_ != nullptr) {
-    run_action([&] { producer_clock_->adopt_page(clock); });  // push_event() returns the error.
-    adopted_directory_ = producer_directory_;
+  if (counter != 0 && producer_clock_ != nullptr && !adopt_clock(clock)) {
+    if (source == Source::kCapturedCounter) {
+      return append_unknown_instant(producer_directory_, event_id);
+    }
+    const std::uint64_t own_counter = producer_clock_->read_counter();
+    return own_counter != 0 ? push_event(own_counter, event_id, {.clock = producer_clock_}, source)
+                            : push_event(read_raw_clock_ns(), event_id, {.clock = nullptr}, source);
   }
   return push_event(value, event_id, {.clock = counter != 0 ? producer_clock_ : nullptr}, source);
+}
+
+bool EventWriter::adopt_clock(const Clock& clock) {
+  if (adopted_directory_ != clock.get_runtime_directory()) {
+    run_action([&] { producer_clock_->adopt_page(clock); });  // push_event() returns the error.
+  }
+  const std::optional<CounterKind> kind = producer_clock_->get_counter_kind();
+  if (kind && kind != clock.get_counter_kind()) {
+    // One of the clocks is on a replaced page. A conversion without an answer looks for a new one.
+    std::ignore = clock.convert_counter(0);
+    adopted_directory_ = nullptr;
+    return false;
+  }
+  if (kind && (adopted_directory_ != producer_directory_ || adopted_counter_kind_ != *kind)) {
+    adopted_counter_kind_ = *kind;
+    adopted_directory_ = producer_directory_;
+  }
+  return true;
+}
+
+void EventWriter::check_adopted_counter() {
+  if (const ClockFollower* const clock = default_clock_;
+      clock != nullptr && adopted_directory_ != nullptr &&
+      clock->get_counter_kind() != adopted_counter_kind_.load()) {
+    adopted_directory_ = nullptr;
+  }
 }
 
 int EventWriter::reserve_and_push(std::uint64_t value, std::uint64_t event_id,
@@ -181,6 +210,7 @@ void EventWriter::convert_events() {
 }
 
 bool EventWriter::convert_dated_events() {
+  check_adopted_counter();
   if (const std::uint64_t count = buffer_.get_pushed_count() - written_count_;
       count != 0 && count < capacity_ / 2) {
     const std::scoped_lock lock(conversion_mutex_);

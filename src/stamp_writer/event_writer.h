@@ -89,7 +89,8 @@ class EventWriter {
     return buffer_.has_reserved_space() && error_number_.load(std::memory_order_relaxed) == 0;
   }
   [[nodiscard, gnu::always_inline]] bool can_push_counter(const Clock& clock) const {
-    return clock.get_runtime_directory() == adopted_directory_ && can_push_event();
+    return clock.get_runtime_directory() == adopted_directory_.load(std::memory_order_relaxed) &&
+           can_push_event();
   }
   [[gnu::always_inline]] int push_event(std::uint64_t value, std::uint64_t event_id,
                                         BufferedEvent::Detail detail, Source source,
@@ -107,6 +108,10 @@ class EventWriter {
   /// Reads the raw clock if `counter` is 0.
   int append_counter(const Clock& clock, std::uint64_t counter, Source source,
                      std::uint64_t event_id);
+  /// Returns whether the counter of `clock`, which has a page, is that of `producer_clock_`.
+  bool adopt_clock(const Clock& clock);
+  /// Makes the next append compare the counters again, if the writer's own has changed.
+  void check_adopted_counter();
   int select_producer_clock(const std::filesystem::path* directory);
 
   /// Keeps the first nonzero `error_number`, and returns it.
@@ -125,13 +130,15 @@ class EventWriter {
   std::int64_t read_earliest_time_ns();
   void stop_threads();
 
-  // Only the application's thread writes these, except for the error and the carried count.
+  // Only the application's thread writes these, except as noted, and for the error.
   EventBuffer buffer_;
   std::atomic<int> error_number_ = 0;
   const std::filesystem::path* producer_directory_ = nullptr;
   ClockFollower* producer_clock_ = nullptr;
   /// `producer_directory_`, once `producer_clock_` has been offered the page of the caller's clock.
-  const std::filesystem::path* adopted_directory_ = nullptr;
+  /// The conversion resets it when that clock leaves `adopted_counter_kind_`.
+  std::atomic<const std::filesystem::path*> adopted_directory_ = nullptr;
+  std::atomic<CounterKind> adopted_counter_kind_{};
   const std::uint64_t capacity_;
   const bool waits_when_full_;
   std::optional<BufferedEvent> refused_event_;  ///< Not yet counted: the caller may retry it.

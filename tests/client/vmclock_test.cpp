@@ -67,6 +67,17 @@ TEST_F(VmClockReaderTest, NewMarkerEndsEveryKindOfRead) {
   EXPECT_EQ(clock->convert_counters({&counter, 1}, {&stamp, 1}, {&status, 1}), 1U);
 }
 
+TEST_F(VmClockReaderTest, ClockWithoutTheDeviceAdoptsItFromAnother) {
+  page.get_page().writer_state = kVmClockFlag | kWriterExitedFlag;
+  std::filesystem::rename(device_path, directory.get_path() / "hidden");
+  const Clock other(directory.get_path());
+  std::filesystem::rename(directory.get_path() / "hidden", device_path);
+  other.adopt_page(*clock);
+  EXPECT_TRUE(other.read().has_time());
+  write_marker(2);
+  EXPECT_FALSE(other.read().has_time());
+}
+
 TEST_F(VmClockReaderTest, CounterAfterTheLastCheckNeverGetsTheOldTime) {
   const std::uint64_t early_counter = clock->read_counter();
   record.verified_counter = early_counter + 1;

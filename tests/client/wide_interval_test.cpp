@@ -152,6 +152,19 @@ TEST_F(WideIntervalTest, IntervalEndsBeforeAnUndecidedOrAnnouncedLeapSecond) {
   }
 }
 
+TEST_F(WideIntervalTest, EstimateStandsAtMidnightWithoutAPublicationInTheInsertedSecond) {
+  const std::int64_t midnight_ns = find_next_midnight_ns(get_true_time_ns());
+  now += midnight_ns - get_true_time_ns() - kOneSecondNs / 2;
+  Publication publication = make_publication(100'000);
+  publication.leap_seconds = 1;
+  publication.leap_time_ns = midnight_ns;
+  writer.publish(publication);
+  now += kOneSecondNs;
+  EXPECT_EQ(record_time().time_ns, midnight_ns);
+  now += kOneSecondNs;
+  EXPECT_LT(std::abs(record_time().time_ns - (midnight_ns + kOneSecondNs / 2)), 1'000'000);
+}
+
 TEST_F(WideIntervalTest, EstimateStandsAtMidnightThroughAnInsertedSecond) {
   Publication publication = make_publication(3'000'000);
   publication.leap_seconds = 1;

@@ -4,7 +4,7 @@
 
 #include "client/recorded_span.h"
 #include "curlew/clock.h"
-#include "stamp_writer/clock_follower.h"
+#include "stamp_writer/event_converter.h"
 #include "stamp_writer/sync_interceptor.h"
 #include "stamp_writer/writer_fixture.h"
 #include "support/test_page.h"
@@ -185,6 +185,42 @@ TEST_F(EventTimeTest, LastEstimateContinuesAfterThePageHasLostIt) {
   EXPECT_EQ(event.kind, EventKind::kEstimate);
   EXPECT_THAT(event.stamp.time_ns, testing::AllOf(testing::Ge(min_time_ns - 1'000'000),
                                                   testing::Le(max_time_ns + 1'000'000)));
+}
+
+TEST_F(EventTimeTest, ClockOnAReplacedPageGivesNoValueOfTheWrongCounter) {
+  if (detect_counter_kind() != CounterKind::kTsc) {
+    GTEST_SKIP() << "the kernel's clock source is not the TSC";
+  }
+  page.emplace(runtime_directory.get_path(), CounterKind::kTsc);
+  const Clock old_clock(runtime_directory.get_path());
+  page.reset();
+  std::filesystem::remove(runtime_directory.get_path() / kClockPageFileName);
+  page.emplace(runtime_directory.get_path(), CounterKind::kMonotonicRaw);
+  clock.attach_page();
+  publish_bound(100'000);
+  ASSERT_FALSE(writer.create_file(directory.get_path() / "later.stamps"));
+  const std::int64_t min_time_ns = read_true_time_ns();
+  writer.append_event(old_clock, 1);
+  const std::int64_t max_time_ns = read_true_time_ns();
+  ASSERT_FALSE(writer.close_file());
+  const RecordedEvent event = decode_path(directory.get_path() / "later.stamps").events.at(0);
+  EXPECT_TRUE(has_interval(event.kind));
+  EXPECT_GE(event.stamp.latest_ns, min_time_ns);
+  EXPECT_LE(event.stamp.earliest_ns, max_time_ns);
+}
+
+TEST_F(EventTimeTest, EventsAfterADiscontinuityWaitForTheNextEstimate) {
+  create_page();
+  publish_bound(100'000);
+  EventConverter converter;
+  const std::filesystem::path runtime_path = runtime_directory.get_path();
+  ClockFollower follower(&runtime_path);
+  EXPECT_FALSE(converter.awaits_estimate(&follower));
+  page->get_writer().end_estimate();
+  std::this_thread::sleep_for(2ms);  // A segment starts up to 1 ms after its publication.
+  EXPECT_TRUE(converter.awaits_estimate(&follower));
+  publish_bound(100'000);
+  EXPECT_FALSE(converter.awaits_estimate(&follower));
 }
 
 TEST_F(EventTimeTest, ValuesOfThePreviousCounterKeepTheirEstimateAfterAChangeOfCounter) {
