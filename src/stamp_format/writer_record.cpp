@@ -35,18 +35,12 @@ std::uint64_t compute_boot_key(const std::array<std::uint8_t, 16>& boot_id) {
   return halves[0] + halves[1];
 }
 
-bool FileEvidence::has_final_record() const {
-  return record && (is_of_current_boot || (record->last_block_kind != BlockKind::kOrdinary &&
-                                           !record->has_flag(WriterRecord::kHasFailed)));
-}
-
 std::uint64_t FileEvidence::get_confirmed_size() const {
   const std::uint64_t synced_size = last_block ? last_block->header.synced_size : 0;
   if (record) {
     const std::uint64_t recorded_size =
-        is_of_current_boot   ? record->event_end_offset
-        : has_final_record() ? std::min(record->event_end_offset, record->synced_size)
-                             : record->synced_size;
+        is_of_current_boot ? record->event_end_offset
+                           : std::min(record->event_end_offset, record->synced_size);
     return std::max(synced_size, recorded_size);
   }
   if (requires_last_block && (!last_block || last_block->header.kind == BlockKind::kOrdinary)) {

@@ -10,7 +10,7 @@
 namespace curlew::stamp_format {
 
 /// What a writer has confirmed of one file. It is in the writer's registration, so it outlasts the
-/// file. It follows each write, and is synced after each sync of the file.
+/// file. It follows each write, and is durable before the writer confirms a sync.
 struct WriterRecord {
   // The values of `flags`.
   static constexpr std::uint16_t kHasFailed = 1;  ///< `max_time_ns` includes the time since.
@@ -72,8 +72,6 @@ struct FileEvidence {
   /// Returns the offset before which the file has every confirmed event: one that was synced, or
   /// written in the current boot. It is kUnknownSize if the file should be longer than it is.
   [[nodiscard]] std::uint64_t get_confirmed_size() const;
-  /// Returns whether `record` is the writer's last version of it.
-  [[nodiscard]] bool has_final_record() const;
 };
 
 enum class FileCondition : std::uint8_t {

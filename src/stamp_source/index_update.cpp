@@ -80,7 +80,7 @@ StreamInterval find_loss_interval(const IndexUpdate& update, const WriterPositio
       record.min_time_ns, add_time_offset(position.file_watermark_ns, -record.max_lateness_ns));
   const StreamInterval recorded{add_time_offset(min_time_ns, -kIndexMarginNs),
                                 add_time_offset(record.max_time_ns, kIndexMarginNs + 1)};
-  if (!evidence.has_final_record() || record.has_flag(WriterRecord::kHasUnknownTimes)) {
+  if (record.has_flag(WriterRecord::kHasUnknownTimes)) {
     return unite_intervals(interval, recorded);
   }
   // Refused and unwritten events have no recorded times.

@@ -50,7 +50,7 @@ struct IndexUpdate {
 
 /// Returns the size that a file must have again, if that is known.
 [[nodiscard]] inline std::uint64_t get_loss_end_offset(const stamp_format::FileEvidence& evidence) {
-  return evidence.has_final_record() ? evidence.get_confirmed_size() : ListedLoss::kUnknownOffset;
+  return evidence.record ? evidence.get_confirmed_size() : ListedLoss::kUnknownOffset;
 }
 
 /// Returns a time that no event of the writer's files up to `id` follows by much: that of the first

@@ -108,6 +108,7 @@ class DirectoryPublisher final : public StampPublisher {
       indexed.normalize_entries();
     }
     update_file_names(update, index_);
+    CURLEW_RETURN_IF_ERROR(update_names_in_pages(update));
     CURLEW_ASSIGN_OR_RETURN(const auto unused_page, examine_next_page(update));
     record_late_changes(std::move(update.late_intervals));
     index_.watermark_ns = std::max(index_.watermark_ns, round_watermark(watermark_ns));
@@ -272,6 +273,28 @@ class DirectoryPublisher final : public StampPublisher {
     return has_changed;
   }
 
+  /// After a start or a rename, examines all pages within a few updates, the newest first.
+  Result<> update_names_in_pages(IndexUpdate& update) {
+    if (directory_.take_rename_flag() || update_count_ == 0) {
+      unexamined_pages_ = index_.find_pages({stamp_format::kNoTimeNs, INT64_MAX}, SIZE_MAX);
+    }
+    for (std::size_t count = 0; count < kCheckedPageCount && !unexamined_pages_.empty(); ++count) {
+      CURLEW_RETURN_IF_ERROR(load_page_with_current_names(update, unexamined_pages_.back()));
+      unexamined_pages_.pop_back();
+    }
+    return {};
+  }
+
+  Result<std::optional<StampIndex>> load_page_with_current_names(IndexUpdate& update,
+                                                                 std::int64_t page_number) {
+    const std::string name = format_page_name(page_number);
+    CURLEW_ASSIGN_OR_RETURN(auto page, load_page(name));
+    if (page && update_file_names(update, *page)) {
+      CURLEW_RETURN_IF_ERROR(store_.save_index(name, *page));
+    }
+    return page;
+  }
+
   void record_late_changes(std::vector<StreamInterval> intervals) {
     std::ranges::sort(intervals);
     std::vector<StreamInterval> changes;
@@ -371,11 +394,7 @@ class DirectoryPublisher final : public StampPublisher {
     if (numbers.empty()) {
       return std::nullopt;
     }
-    const std::string name = format_page_name(numbers[0]);
-    CURLEW_ASSIGN_OR_RETURN(auto page, load_page(name));
-    if (page && update_file_names(update, *page)) {
-      CURLEW_RETURN_IF_ERROR(store_.save_index(name, *page));
-    }
+    CURLEW_ASSIGN_OR_RETURN(const auto page, load_page_with_current_names(update, numbers[0]));
     // A gap in the place of the page would outlast the repair of a loss.
     const auto awaits_repair = [interval = get_page_interval(numbers[0])](const ListedLoss& loss) {
       return loss.begin_offset != 0 &&
@@ -432,6 +451,7 @@ class DirectoryPublisher final : public StampPublisher {
   IndexCheckpoint checkpoint_;
   std::map<std::uint64_t, WriterFollower> followers_;
   LossRepair repair_;
+  std::vector<std::int64_t> unexamined_pages_;
   std::vector<std::string> start_warnings_;
   bool has_loaded_copy_ = false;
   bool is_reindexing_ = false;  ///< The writers' positions are lost, and no scan has followed.

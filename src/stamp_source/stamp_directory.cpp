@@ -296,9 +296,10 @@ Result<> StampDirectory::scan_files() {
   CURLEW_ASSIGN_OR_RETURN(const std::set<std::string> names, list_names());
   // Only a rotated file's name is never reused.
   std::map<std::string, FileHeader> known_headers;
-  for (auto& [id, file] : std::exchange(files_, {})) {
+  const std::map<StampFileId, ListedFile> previous_files = std::exchange(files_, {});
+  for (const auto& [id, file] : previous_files) {
     if (file.header.file_number != FileHeader::kNoFileNumber) {
-      known_headers.emplace(std::move(file.name), file.header);
+      known_headers.emplace(file.name, file.header);
     }
   }
   problems_.clear();
@@ -308,6 +309,11 @@ Result<> StampDirectory::scan_files() {
   is_scan_final_ = now - change_seen_time_ > (has_fine_times ? 40ms : 2000ms);
   for (const std::string& name : names) {
     add_file(name, known_headers);
+  }
+  for (const auto& [id, file] : files_) {
+    const auto previous = previous_files.find(id);
+    has_renamed_file_ |=
+        previous != previous_files.end() && is_renamed(previous->second.name, file.name);
   }
   is_scan_final_ = is_scan_final_ && problems_.empty();
   return {};

@@ -104,6 +104,8 @@ class StampDirectory {
   /// Returns what stamp_format::classify_file() needs. `boot_key` is that of the current boot.
   [[nodiscard]] Result<stamp_format::FileEvidence> read_evidence(LocalStampFile& file,
                                                                  std::uint64_t boot_key) const;
+  /// Returns whether a scan since the last call has found a file under a new name.
+  [[nodiscard]] bool take_rename_flag() { return std::exchange(has_renamed_file_, false); }
   /// Each of these writers locks its files, and created its first one before the scan.
   [[nodiscard]] const std::set<std::uint64_t>& get_registered_writers() const {
     return registered_writers_;
@@ -127,6 +129,7 @@ class StampDirectory {
   std::vector<std::string> problems_;
   std::filesystem::file_time_type change_time_;
   std::chrono::steady_clock::time_point change_seen_time_;
+  bool has_renamed_file_ = false;
   bool is_scan_final_ = false;  ///< It holds for as long as the directory has `change_time_`.
 };
 

@@ -235,11 +235,7 @@ bool WriterFollower::skips_to_next_file(const IndexUpdate& update) const {
 Result<> WriterFollower::record_missing_file(IndexUpdate& update, const FileEvidence& evidence,
                                              bool is_growing) {
   const std::optional<WriterRecord>& record = evidence.record;
-  // A record that is not final may precede any number of synced events.
-  const bool is_lost =
-      !record || (evidence.has_final_record() ? position_.offset < evidence.get_confirmed_size()
-                                              : record->synced_size != 0);
-  if (is_lost) {
+  if (!record || position_.offset < evidence.get_confirmed_size()) {
     CURLEW_ASSIGN_OR_RETURN(const auto next_event_ns,
                             find_next_file_time(update, position_, get_file_id()));
     ListedLoss loss{get_file_id(), position_.offset, get_loss_end_offset(evidence),
@@ -248,7 +244,12 @@ Result<> WriterFollower::record_missing_file(IndexUpdate& update, const FileEvid
         (!record ||
          std::min(record->min_time_ns, loss.interval.begin_ns) < position_.reindexed_end_ns)) {
       // The mergers may have stored the file before it was deleted.
-      if (!record && !next_event_ns) {
+      const std::int64_t last_ns =
+          record ? std::max(record->max_time_ns, record->watermark_ns) : kNoTimeNs;
+      if (last_ns != kNoTimeNs) {
+        loss.interval.end_ns =
+            std::min(loss.interval.end_ns, add_time_offset(last_ns, kLossMarginNs));
+      } else if (!next_event_ns) {
         loss.interval.end_ns = position_.reindexed_end_ns;
       }
       update.add_gap(loss.interval);
@@ -261,7 +262,7 @@ Result<> WriterFollower::record_missing_file(IndexUpdate& update, const FileEvid
                              position_.file_index, writer_id_)});
     }
   }
-  if (record && evidence.has_final_record()) {
+  if (record) {
     if (is_growing) {
       position_.offset = position_.range_offset =
           std::max(position_.offset, record->event_end_offset);

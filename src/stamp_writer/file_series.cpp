@@ -111,13 +111,11 @@ void FileSeries::record_failure(int error_number) {
   first_error_number_.compare_exchange_strong(expected, error_number);
   catch_error_number([this] { registration_.register_writer(); });
   catch_error_number([this] {
-    bool is_recorded = false;
     registration_.update_record(file_index_, [&](WriterRecord& record) {
-      is_recorded = record.has_flag(WriterRecord::kHasFailed);
       record.flags |= WriterRecord::kHasFailed;
       add_current_time(record);
     });
-    registration_.sync_records(/*only_new_records=*/is_recorded);
+    registration_.sync_records();
   });
 }
 
@@ -216,6 +214,7 @@ void FileSeries::set_reference(const stamp_format::ReferencePoint& reference) {
 }
 
 void FileSeries::finish_file(BlockKind kind) {
+  file_->check_file();
   append_block({}, kind);
   registration_.update_record(file_index_,
                               [kind](WriterRecord& record) { record.last_block_kind = kind; });
@@ -249,12 +248,14 @@ void FileSeries::sync_file(StampOutputFile& file, std::uint64_t file_index, std:
   registration_.update_record(file_index, [size](WriterRecord& record) {
     record.synced_size = std::max(record.synced_size, size);
   });
+  registration_.sync_records();
 }
 
 void FileSeries::record_progress(std::int64_t watermark_ns) {
   check_error_number(first_error_number_);
   // The next call tries again, because the writer's events do not depend on the registration.
-  catch_error_number([this] { registration_.register_writer(); });
+  bool is_new_registration = false;
+  catch_error_number([&] { is_new_registration = registration_.register_writer(); });
   std::shared_ptr<StampOutputFile> synced_file;
   std::uint64_t synced_index = 0;
   std::uint64_t synced_size = 0;
@@ -280,8 +281,9 @@ void FileSeries::record_progress(std::int64_t watermark_ns) {
   run_checked([&] {
     if (synced_file) {
       sync_file(*synced_file, synced_index, synced_size);
+    } else if (is_new_registration) {
+      registration_.sync_records();
     }
-    registration_.sync_records(/*only_new_records=*/true);
   });
   run_write([&] {
     if (first_error_number_ != 0) {
@@ -305,16 +307,12 @@ void FileSeries::record_progress(std::int64_t watermark_ns) {
       });
     }
   });
-  if (synced_file) {  // After the block, so that it does not delay the watermark.
-    run_checked([this] { registration_.sync_records(); });
-  }
 }
 
 void FileSeries::publish_file(const FinishedFile& finished) {
   catch_error_number([this] { registration_.register_writer(); });
   sync_file(*finished.file, finished.file_index, finished.size);
   finished.file->check_file();
-  registration_.sync_records();
   finished.file->publish_file();
   // This file's record stays, because it is the last one if the next file cannot be created.
   registration_.release_records(finished.file_index);

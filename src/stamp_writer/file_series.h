@@ -71,7 +71,7 @@ class FileSeries {
   void run_write(const std::function<void()>& action);
   void add_current_time(stamp_format::WriterRecord& record) const;
   void publish_file(const FinishedFile& finished);
-  /// Makes the first `size` bytes of `file` durable, and records that.
+  /// Makes the first `size` bytes of `file` durable, and then its record of that.
   void sync_file(StampOutputFile& file, std::uint64_t file_index, std::uint64_t size);
   // These need `write_mutex_`.
   void open_file();

@@ -20,12 +20,12 @@ struct RegistrationFile::LockedFile {
 RegistrationFile::RegistrationFile(const WriterDirectory& directory, std::uint64_t writer_id)
     : directory_(directory), writer_id_(writer_id), name_(format_registration_name(writer_id)) {}
 
-void RegistrationFile::register_writer() {
+bool RegistrationFile::register_writer() {
   const std::scoped_lock lock(mutex_);
   if (!is_published_name(directory_.get_writer_name()) ||
       (file_ ? directory_.is_name_of_file(name_, file_->descriptor)
              : !directory_.find_name(kIndexDirectoryName))) {
-    return;
+    return false;
   }
   directory_.remove_name(name_);  // It can only be an outdated copy.
   const auto file = std::make_shared<LockedFile>();
@@ -46,7 +46,7 @@ void RegistrationFile::register_writer() {
   }
   file_ = file;
   is_name_synced_ = false;
-  has_new_record_ = true;
+  return true;
 }
 
 void RegistrationFile::write_record(const LockedFile& file, std::uint64_t file_index) const {
@@ -73,10 +73,7 @@ void RegistrationFile::update_record(std::uint64_t file_index,
   if (entry == records_.end()) {
     return;
   }
-  WriterRecord& record = entry->second;
-  const bool was_synced = record.synced_size != 0;
-  update(record);
-  has_new_record_ |= !was_synced && record.synced_size != 0;
+  update(entry->second);
   if (file_) {
     write_record(*file_, file_index);
   }
@@ -87,10 +84,10 @@ void RegistrationFile::release_records(std::uint64_t file_index) {
   records_.erase(records_.begin(), records_.lower_bound(file_index));
 }
 
-void RegistrationFile::sync_records(bool only_new_records) {
+void RegistrationFile::sync_records() {
   const std::scoped_lock sync_lock(sync_mutex_);
   std::unique_lock lock(mutex_);
-  if (!file_ || (!std::exchange(has_new_record_, false) && only_new_records)) {
+  if (!file_) {
     return;
   }
   const std::shared_ptr<LockedFile> file = file_;

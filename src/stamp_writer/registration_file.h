@@ -17,8 +17,9 @@ class RegistrationFile {
   /// `directory` must outlive the object.
   RegistrationFile(const WriterDirectory& directory, std::uint64_t writer_id);
 
-  /// Creates the file with the kept records, if a publisher needs it and it is missing.
-  void register_writer();
+  /// Creates the file with the kept records, if a publisher needs it and it is missing. Returns
+  /// whether it did.
+  bool register_writer();
 
   void add_record(std::uint64_t file_index, const stamp_format::WriterRecord& record);
   /// Does nothing if the record is not kept.
@@ -27,8 +28,7 @@ class RegistrationFile {
   /// Stops keeping the records before `file_index`. They stay in the file.
   void release_records(std::uint64_t file_index);
 
-  /// Makes the records durable. With `only_new_records`, it skips mere updates of durable ones.
-  void sync_records(bool only_new_records = false);
+  void sync_records();
 
  private:
   struct LockedFile;
@@ -44,7 +44,6 @@ class RegistrationFile {
   std::map<std::uint64_t, stamp_format::WriterRecord> records_;
   std::shared_ptr<LockedFile> file_;
   bool is_name_synced_ = false;
-  bool has_new_record_ = false;  ///< It has a synced size, which is not yet durable.
 };
 
 }  // namespace curlew

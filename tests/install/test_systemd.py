@@ -154,6 +154,8 @@ def check_stream(container: Container) -> None:
     """An unprivileged application's events pass through the publisher and a merger."""
     container.write_file("/etc/curlew/stream-sources", "host1 /var/lib/curlew-stamps\n")
     container.run_shell("systemctl enable --now curlew-publish")
+    # It must outlive the applications at a shutdown.
+    assert "basic.target" in container.run_shell("systemctl show -p Before curlew-publish")
     wait_until(container.get_path("/var/lib/curlew-stamps/curlew-index/listing").exists, "an index")
     # As docs/stream.md requires: the first slice must begin after the index.
     container.run_shell("sleep 1")

@@ -56,9 +56,7 @@ TEST_F(IdentityTest, RenamedFileIsALateChangeInTheListingAndInEachPage) {
   publish(get_time_ns(100));
   publish(get_time_ns(100));
   rename(get_path("feed.stamps"), get_path("other.stamps"));
-  for (int update = 0; update < 60; ++update) {
-    publish(get_time_ns(100));
-  }
+  publish(get_time_ns(100));
   for (const int second : {5, 65, 99}) {
     EXPECT_THAT(fetch_events(get_second(second)), ElementsAre(second));
     EXPECT_TRUE(std::ranges::any_of(list_interval({}).late_changes, [&](const LateChange& change) {

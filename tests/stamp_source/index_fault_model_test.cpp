@@ -357,7 +357,8 @@ TEST_P(IndexFaultModelTest, CompleteSlicesHaveEveryConfirmedEventAndGapsHaveACau
   }
   update_slices();
   check_complete_slices(/*includes_late_events=*/true);
-  EXPECT_GT(watermark_ns_, now_ns_ - kSecondNs);
+  EXPECT_GT(watermark_ns_, now_ns_ - kSecondNs)
+      << testing::PrintToString(publish(now_ns_).warnings);
   for (std::size_t index = 0; get_slice(index).end_ns <= watermark_ns_; ++index) {
     ASSERT_TRUE(slices_[index].is_complete || faults_ == FaultSet::kLosses)
         << "the slice " << index << " has a gap; losses: " << describe_losses(get_slice(index));

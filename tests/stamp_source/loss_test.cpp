@@ -272,6 +272,28 @@ TEST_F(LossTest, ReindexingOfMergedFilesIsNoLossAndNoGapInLaterTimes) {
   EXPECT_THAT(find_incomplete_seconds(), IsEmpty());
 }
 
+TEST_F(LossTest, NewIndexHasNoGapAfterTheDeletedFileOfAnEarlierBoot) {
+  {
+    ManualWriter writer(get_path("feed.stamps"));
+    write_seconds(writer, 0, 2);
+  }
+  remove(get_path("feed.stamps"));
+  remove_all(get_path("curlew-index"));
+  reboot_host();
+  EXPECT_THAT(find_incomplete_seconds(), ElementsAre(0, 1, 2));
+}
+
+TEST_F(LossTest, WriterThatWasSeenToEndBeforeARebootIsNotUnclosed) {
+  {
+    ManualWriter writer(get_path("feed.stamps"));
+    write_seconds(writer, 0, 2);
+  }
+  publish(get_time_ns(4));
+  reboot_host();
+  EXPECT_THAT(find_incomplete_seconds(), IsEmpty());
+  EXPECT_EQ(list_interval({}).boots.at(1).unclosed_watermark_ns, stamp_format::kNoTimeNs);
+}
+
 TEST_F(LossTest, ManyLossesAreUnitedAndStayLosses) {
   constexpr int kFileCount = 2 * kMaxLossCount;
   write_series(kFileCount);

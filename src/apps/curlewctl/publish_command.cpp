@@ -39,7 +39,8 @@ Result<int> publish_directory(const PublishOptions& options, const GlobalOptions
   std::unique_ptr<StampPublisher> publisher;
   std::vector<std::string> previous_warnings;
   PublicationReport report;
-  do {
+  // One more update follows a signal, for the writers that have ended just before it.
+  for (bool is_stopping = false;;) {
     const std::int64_t time_ns = converter.read_earliest_time_ns(&clock);
     if (time_ns <= 0) {
       report = {.warnings = {"waiting for the first estimate of curlewd"}};
@@ -61,8 +62,11 @@ Result<int> publish_directory(const PublishOptions& options, const GlobalOptions
       }
     }
     previous_warnings = report.warnings;
-  } while (pause_publisher(signals, report.has_backlog ? 0 : kUpdateIntervalNs));
-  return kExitSuccess;
+    if (is_stopping) {
+      return kExitSuccess;
+    }
+    is_stopping = !pause_publisher(signals, report.has_backlog ? 0 : kUpdateIntervalNs);
+  }
 }
 
 }  // namespace
