@@ -20,7 +20,8 @@ merged bytes and the required end. The state is a function of them. A join witho
 A block that is restored below the merged end cannot be appended. The file is merged again from its start, but only if the listing has every byte that the revision has.
 If that transfer ends early, the job starts again without it.
 
-A revision whose local data is damaged still contributes its required ends. A file counts as gone only if, after a new listing, its name has no file or another header.
+A revision whose local data is damaged still contributes its required ends. A file counts as gone only if, after a new listing, its name has no file, a shorter one or another header.
+That must still be so once the host's watermark has advanced by a second, because the publisher lists a rename late. Only a complete slice takes the gap at once: the publisher could prune the file's only trace meanwhile.
 
 ## Cost
 

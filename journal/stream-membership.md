@@ -10,9 +10,10 @@ events. An outdated list, or a wrong `from`, left gaps that nothing ended.
 | --- | --- |
 | A manifest gets a new edit number only if the source's role changes | Otherwise each `to=` would rewrite every stored manifest: 1.2 million for a week. |
 | A correction of `from` keeps the time since the source first completed a slice | `b`, then `b from=T`, is either a correction or a replacement without the `to=` step. The evidence of an earlier host decides. |
-| A slice after `to` still lists a reachable host, and expects it if it has events there | Making the lifetime open-ended after one such event would stop all readers when that host is switched off. Extending it to the latest event would give the time before a replacement's index a gap. The table keeps the slices with such events, so a recomputation expects them too. |
-| A slice within 1 ms of a lifetime waits for the host, but gets no gap from it | It has none of the host's events, and needs only their intervals. |
-| An empty disk waits for a confirmed peer, or for an answer of *all* peers | With one answer, two empty disks would confirm each other. A location without a status has answered, so a new stream needs no second running merger. |
+| A slice after `to` still lists a reachable host, and expects it if it has events there | Making the lifetime open-ended after one such event would stop all readers when that host is switched off. Extending it to the latest event would give the time before a replacement's index a gap. The table keeps those slices in up to 64 intervals, so a recomputation expects them too. One interval gave a renamed host a false gap. |
+| A slice within 1 ms of a lifetime waits for the host, but gets no gap from it | It has none of the host's events, and needs only their intervals. A stored slice does not begin to wait, or the upgrade would seal complete ones. |
+| Coverage belongs to one lifetime, and a line proves only its own | The old host can outlive its `to`, and a standby machine's index can be older than its `from`. |
+| An empty disk waits for a confirmed peer, or for an answer of *all* peers | With one answer, two empty disks would confirm each other. A location without a status has answered, so a new stream needs no second running merger. Two unconfirmed peers wait only for the slices before the earlier of their starts. |
 | A new stream starts at the first slice without a gap, up to 3 s later | A fixed delay would drop the first events of hosts whose index is old. |
 
 ## What the model found
@@ -39,4 +40,5 @@ A new stream's start takes up to 1 s longer while a source has no listing. [The 
 - A merger with an old disk that goes from `b` straight to `b from=T` in a partition expects the old host until T. That time then has a gap, although it had no events.
 - If it has no evidence of the old host either, its inputs are those of a corrected `from`. Its slices lack the host until it reaches a peer.
 - An outdated edit can win if every merger that saw the later line has lost its disk. The log names the source, and the operator repeats the change.
+- A line whose location changes to another machine, without a `to`, gives the inputs of a host that has moved. If that machine's index is older, it completes the old host's last slices.
 - A single merger that loses `settings` has no other record of its removed hosts. Its stored slices keep them.

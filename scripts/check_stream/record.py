@@ -116,7 +116,7 @@ def decode_manifest(data: bytes) -> Manifest:
             stream.read(16 * read_fields("I")[0] + 16)  # The skipped ranges, and two offsets.
         for _ in range(*read_fields("I")):
             read_string()
-        read_fields("QBqQ")
+        read_fields("QBqQqB")
     return manifest
 
 

@@ -40,6 +40,18 @@ const ListedFile& find_current_file(const SourceListing& listing, const ListedFi
   return range != listing.ranges.end() ? range->file : earlier;
 }
 
+/// Returns an empty string unless the answers prove that the name lacks the file's bytes.
+std::string explain_absence(const ListedFile& listed, const Result<stamp_format::Bytes>& header,
+                            const Result<stamp_format::Bytes>& last_byte) {
+  if (ListedFile current;
+      header && decode_file_header(*header, current.header) == stamp_format::DecodeStatus::kOk &&
+      current.get_id() != listed.get_id()) {
+    return listed.name + ": the file is gone, and another has its name";
+  }
+  return !last_byte && last_byte.error().kind == ErrorKind::kBadInput ? last_byte.error().message
+                                                                      : "";
+}
+
 bool is_unfinished(const NewBlocks& blocks) {
   return blocks.error.empty() && blocks.end_offset < blocks.ranges.back().end_offset;
 }
@@ -108,7 +120,8 @@ Result<> BlockBuffer::fetch_blocks(std::span<NewBlocks> blocks) {
   return {};
 }
 
-void BlockBuffer::detect_gone_files(std::span<NewBlocks> blocks, const StreamInterval& interval) {
+void BlockBuffer::detect_gone_files(std::span<NewBlocks> blocks, const StreamInterval& interval,
+                                    AbsentFiles& absent_files) {
   const auto has_failed = [](const NewBlocks& file) {
     return !file.error.empty() && !file.has_timed_out;
   };
@@ -125,31 +138,32 @@ void BlockBuffer::detect_gone_files(std::span<NewBlocks> blocks, const StreamInt
   const auto get_deadline = [this] { return std::chrono::steady_clock::now() + timeout_; };
   const std::vector<Result<SourceListing>> listings =
       sources_.list_sources(source_indexes, interval, Duration{}, get_deadline(), max_extension_);
-  std::vector<NewBlocks*> failed_files;
-  std::deque<ListedRange> headers;
+  std::vector<std::pair<NewBlocks*, const SourceListing*>> failed_files;
+  std::deque<ListedRange> probes;  // The header and the last byte of each.
   std::vector<RangeRequest> requests;
   for (NewBlocks& file : blocks | std::views::filter(has_failed)) {
     const auto position = std::ranges::lower_bound(source_indexes, file.source_index);
     if (const Result<SourceListing>& listing = listings[position - source_indexes.begin()]) {
-      failed_files.push_back(&file);
-      headers.push_back({find_current_file(*listing, file.ranges.front().file), 0,
-                         sizeof(stamp_format::FileHeader)});
-      requests.push_back({file.source_index, &headers.back()});
+      failed_files.emplace_back(&file, &*listing);
+      const ListedFile& listed = find_current_file(*listing, file.ranges.front().file);
+      const std::uint64_t end_offset = file.ranges.back().end_offset;
+      for (const ListedRange& range : {ListedRange{listed, 0, sizeof(stamp_format::FileHeader)},
+                                       ListedRange{listed, end_offset - 1, end_offset}}) {
+        requests.push_back({file.source_index, &probes.emplace_back(range)});
+      }
     }
   }
   const FetchedRanges fetched = sources_.fetch_ranges(
       requests, requests.size() * sizeof(stamp_format::FileHeader), get_deadline(), max_extension_);
-  for (std::size_t index = 0; index < requests.size(); ++index) {
-    const ListedFile& listed = headers[index].file;
-    const auto& bytes = fetched.results[index];
-    if (ListedFile current;
-        bytes ? decode_file_header(*bytes, current.header) == stamp_format::DecodeStatus::kOk &&
-                    current.get_id() != listed.get_id()
-              : bytes.error().kind == ErrorKind::kBadInput) {
-      failed_files[index]->error =
-          bytes ? listed.name + ": the file is gone, and another has its name"
-                : bytes.error().message;
-      failed_files[index]->is_file_gone = true;
+  for (std::size_t index = 0; index < failed_files.size(); ++index) {
+    const auto [file, listing] = failed_files[index];
+    const ListedFile& listed = probes[2 * index].file;
+    if (std::string reason =
+            explain_absence(listed, fetched.results[2 * index], fetched.results[2 * index + 1]);
+        !reason.empty()) {
+      file->error = std::move(reason);
+      file->is_absent = true;
+      file->is_file_gone = absent_files.confirm_absence(listed, *listing);
     }
   }
 }

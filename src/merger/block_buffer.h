@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "merger/absent_files.h"
 #include "merger/slice_store.h"
 #include "merger/slice_update.h"
 #include "stamp_source/source_set.h"
@@ -30,9 +31,10 @@ class BlockBuffer {
   /// Sets the results in `blocks`. Call it once. Fails only if the temporary file does.
   [[nodiscard]] Result<> fetch_blocks(std::span<NewBlocks> blocks);
 
-  /// Sets `is_file_gone` for the failed `blocks` whose name, after a new listing of `interval`, has
-  /// no file or another file's header. A source whose disk is unmounted has no listing either.
-  void detect_gone_files(std::span<NewBlocks> blocks, const StreamInterval& interval);
+  /// Sets `is_absent` for the failed `blocks` whose name, after a new listing of `interval`, has no
+  /// file, a shorter one or another file's header. A source whose disk is unmounted has no listing.
+  void detect_gone_files(std::span<NewBlocks> blocks, const StreamInterval& interval,
+                         AbsentFiles& absent_files);
 
   /// Sets the ranges, the last header and the read function for element `index` of `blocks`.
   void describe_input(std::size_t index, SliceInput& input) const;

@@ -22,17 +22,44 @@ bool is_preferred(const MergedFile& file, const MergedFile& other) {
                             : file.checked_end_offset > other.checked_end_offset;
 }
 
-void join_source(MergedSource& source, const MergedSource& other) {
-  const bool is_later_listing = other.version.index_id == source.version.index_id &&
-                                other.version.late_change_count > source.version.late_change_count;
+/// Joins the values that come from the listings of one host.
+void join_coverage(MergedSource& source, const MergedSource& other) {
+  if (other.previous_end_ns < source.previous_end_ns) {
+    source.is_previous_covered =
+        source.is_previous_covered || other.coverage == SourceState::kComplete;
+    return;
+  }
+  if (other.previous_end_ns > source.previous_end_ns) {
+    source.previous_end_ns = other.previous_end_ns;
+    source.is_previous_covered =
+        std::exchange(source.coverage, other.coverage) == SourceState::kComplete;
+    source.version = other.version;
+    source.first_proof = other.first_proof;
+  }
+  source.is_previous_covered = source.is_previous_covered || other.is_previous_covered;
   if (other.coverage == SourceState::kComplete &&
       (source.coverage != SourceState::kComplete || other.first_proof < source.first_proof)) {
     source.first_proof = other.first_proof;
   }
+  const bool is_later_listing = other.version.index_id == source.version.index_id &&
+                                other.version.late_change_count > source.version.late_change_count;
   if (other.coverage > source.coverage || (other.coverage == source.coverage && is_later_listing)) {
     source.coverage = other.coverage;
     source.version = other.version;
   }
+}
+
+bool includes_coverage(const MergedSource& source, const MergedSource& other) {
+  if (source.previous_end_ns != other.previous_end_ns) {
+    return source.previous_end_ns > other.previous_end_ns &&
+           (source.is_previous_covered || other.coverage != SourceState::kComplete);
+  }
+  return source.coverage >= other.coverage &&
+         (source.is_previous_covered || !other.is_previous_covered);
+}
+
+void join_source(MergedSource& source, const MergedSource& other) {
+  join_coverage(source, other);
   source.membership = std::max(source.membership, other.membership);
   for (const MergedFile& other_file : other.files) {
     const bool is_new = source.find_file(other_file.id) == nullptr;
@@ -49,7 +76,7 @@ void join_source(MergedSource& source, const MergedSource& other) {
 }
 
 bool includes_source(const MergedSource& source, const MergedSource& other) {
-  return source.coverage >= other.coverage && source.membership >= other.membership &&
+  return includes_coverage(source, other) && source.membership >= other.membership &&
          std::ranges::includes(source.unfinished_file_names, other.unfinished_file_names) &&
          std::ranges::all_of(other.files, [&source](const MergedFile& other_file) {
            const MergedFile* file = source.find_file(other_file.id);
@@ -98,8 +125,9 @@ SourceState MergedSource::get_state() const {
       membership.role == SourceRole::kAdjacent && coverage == SourceState::kGap
           ? SourceState::kComplete
           : coverage;
-  return std::ranges::any_of(files, &MergedFile::has_gap) ? std::min(state, SourceState::kGap)
-                                                          : state;
+  return !is_previous_covered || std::ranges::any_of(files, &MergedFile::has_gap)
+             ? std::min(state, SourceState::kGap)
+             : state;
 }
 
 const MergedFile* MergedSource::find_file(const StampFileId& id) const {

@@ -86,6 +86,11 @@ struct MergedSource {
   SourceMembership membership;
   /// The earliest listing that has made `coverage` complete; 0 in version 1, or if there is none.
   IndexPosition first_proof;
+  /// The end of the name's previous lifetime, or 0. `coverage` is that of the host after it, so a
+  /// higher value overrides `coverage`, `version` and `first_proof`.
+  std::int64_t previous_end_ns = 0;
+  /// False if the slice also overlaps that previous lifetime, whose host has not completed it.
+  bool is_previous_covered = true;
 
   [[nodiscard]] SourceState get_state() const;
   [[nodiscard]] const MergedFile* find_file(const StampFileId& id) const;

@@ -171,6 +171,7 @@ class ThreadedMerger final : public MergerService {
                 .peers = peers_.get(),
                 .source_set = source_set_.get(),
                 .observations = &*observations_,
+                .absent_files = &absent_files_,
                 .pending_fetch_size = &pending_fetch_size_,
                 .seal_timeout = options_.seal_timeout,
                 .source_timeout = options_.source_timeout,
@@ -247,11 +248,12 @@ class ThreadedMerger final : public MergerService {
     const std::scoped_lock lock(mutex_);
     tracker_->update_scheduler(*scheduler_);
     const StreamSettings& settings = tracker_->get_settings();
-    log_.report_condition("past slices",
-                          settings.unconfirmed_end_slice <= settings.first_slice
-                              ? ""
-                              : "they wait until a peer answers, because only the peers know which "
-                                "sources the stream has had");
+    log_.report_condition(
+        "past slices",
+        settings.unconfirmed_end_slice <= settings.first_slice
+            ? ""
+            : "they wait for the unreachable peers, because only the peers know which "
+              "sources the stream has had");
     for (std::size_t index = 0; index < statuses.size(); ++index) {
       if (index == options_.merger_index) {
         continue;
@@ -447,6 +449,7 @@ class ThreadedMerger final : public MergerService {
   std::unique_ptr<MergerSet> peers_;
   MergeQueue merge_queue_{static_cast<int>(options_.thread_count)};
   std::atomic<std::uint64_t> pending_fetch_size_ = 0;
+  AbsentFiles absent_files_;
   SliceGrid grid_;
   BuilderContext context_;
 

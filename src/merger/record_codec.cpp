@@ -57,7 +57,7 @@ void visit_fields(MaybeConst<MergedSource> auto& source, auto& visitor) {
     // The two identifiers are nearly always equal.
     std::uint64_t index_difference = source.first_proof.index_id ^ source.version.index_id;
     visitor(source.membership.edit_number, source.membership.role, source.first_proof.watermark_ns,
-            index_difference);
+            index_difference, source.previous_end_ns, source.is_previous_covered);
     if constexpr (!std::is_const_v<std::remove_reference_t<decltype(source)>>) {
       source.first_proof.index_id = source.version.index_id ^ index_difference;
     }

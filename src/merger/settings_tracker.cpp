@@ -41,8 +41,9 @@ void SettingsTracker::observe_peer(std::size_t merger_index, const StreamSetting
       ++change_count_;
     }
   }
-  if (settings->unconfirmed_end_slice == 0 &&
-      std::exchange(settings_.unconfirmed_end_slice, 0) != 0) {
+  // A peer that has no table either has still listed the sources since its own start.
+  if (settings->unconfirmed_end_slice < settings_.unconfirmed_end_slice) {
+    settings_.unconfirmed_end_slice = settings->unconfirmed_end_slice;
     ++change_count_;
   }
 }

@@ -130,7 +130,7 @@ Result<std::optional<MergedData>> SliceBuilder::merge_revision(std::span<const M
   BlockBuffer buffer(*context_.source_set, *context_.pending_fetch_size, *context_.store,
                      buffer_size, context_.source_timeout, Duration{job_.max_extension_ns});
   CURLEW_RETURN_IF_ERROR(buffer.fetch_blocks(blocks));
-  buffer.detect_gone_files(blocks, job_.interval);
+  buffer.detect_gone_files(blocks, job_.interval, *context_.absent_files);
   SliceRequest request{.from_ns = job_.interval.begin_ns,
                        .to_ns = job_.interval.end_ns,
                        .buffer_byte_count = buffer_size};

@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 
+#include "merger/absent_files.h"
 #include "merger/merge_queue.h"
 #include "merger/merger_metrics.h"
 #include "merger/merger_set.h"
@@ -23,6 +24,7 @@ struct BuilderContext {
   MergerSet* peers = nullptr;
   SourceSet* source_set = nullptr;
   ObservationStore* observations = nullptr;
+  AbsentFiles* absent_files = nullptr;
   std::atomic<std::uint64_t>* pending_fetch_size = nullptr;
   Duration seal_timeout{};
   Duration source_timeout{};

@@ -36,9 +36,34 @@ void apply_rollback(MergedSource& source, const IndexPosition& rollback) {
   }
 }
 
+/// The line of an earlier host cannot speak for its replacement.
 bool can_read_source(const SourceRecord& record, const StreamSource* line,
-                     const StreamInterval& slice) {
-  return line != nullptr && record.accepts_line(*line, slice);
+                     const MergedSource* source, const StreamInterval& slice) {
+  return line != nullptr && record.accepts_line(*line, slice) &&
+         line->lifetime.begin_ns >= std::max(record.get_previous_end_ns(slice),
+                                             source != nullptr ? source->previous_end_ns : 0);
+}
+
+/// Returns what the table says about a source, which has `stored` in the slice or null.
+MergedSource make_member(const SourceRecord& record, const MergedSource* stored,
+                         const StreamInterval& slice) {
+  MergedSource member{.name = record.name,
+                      .membership = {record.edit_number, get_slice_role(record, stored, slice)}};
+  // A complete source of version 1 was read only within the lifetime of its line.
+  if (stored == nullptr || stored->membership.edit_number != 0 ||
+      stored->coverage != SourceState::kComplete) {
+    member.previous_end_ns = record.get_previous_end_ns(slice);
+    member.is_previous_covered = member.previous_end_ns <= slice.begin_ns;
+  }
+  return member;
+}
+
+/// A first revision does not wait for the events to be listed, as long as the host answers.
+bool may_have_overrun(const StreamSource& line, const JobSource& progress,
+                      const StreamInterval& slice, bool has_revision) {
+  return line.lifetime.end_ns <= slice.begin_ns && progress.listing &&
+         (get_event_end_ns(*progress.listing) > slice.begin_ns ||
+          (!has_revision && progress.is_reachable));
 }
 
 }  // namespace
@@ -54,27 +79,29 @@ std::vector<std::size_t> select_members(const SliceJob& job, std::span<const Str
   std::vector<std::size_t> indexes;
   for (const SourceRecord& record : job.table->records) {
     const MergedSource* source = manifest.find_source(record.name);
-    const SourceMembership membership{record.edit_number,
-                                      get_slice_role(record, source, job.interval)};
-    bool is_member =
-        std::max(membership, source != nullptr ? source->membership : membership).role !=
-        SourceRole::kExcluded;
-    if (const StreamSource* line = find_source_line(lines, record.name);
-        can_read_source(record, line, job.interval)) {
-      const std::size_t index = line - lines.data();
-      const JobSource& progress = job.sources[index];
-      // A first revision does not wait for the events to be listed, as long as the host answers.
-      is_member =
-          is_member || (line->lifetime.end_ns <= job.interval.begin_ns && progress.listing &&
-                        (get_event_end_ns(*progress.listing) > job.interval.begin_ns ||
-                         (!has_revision && progress.is_reachable)));
-      if (is_member) {
-        indexes.push_back(index);
-      }
+    MergedSource member = make_member(record, source, job.interval);
+    const StreamSource* line = find_source_line(lines, record.name);
+    const JobSource* progress = can_read_source(record, line, source, job.interval)
+                                    ? &job.sources[line - lines.data()]
+                                    : nullptr;
+    const SourceRole role =
+        std::max(member.membership, source != nullptr ? source->membership : member.membership)
+            .role;
+    // A stored slice does not begin to wait for a host that can only change its `uncertain` flags.
+    const bool is_member =
+        role == SourceRole::kExpected ||
+        (role == SourceRole::kAdjacent &&
+         (source != nullptr || !has_revision || (progress != nullptr && progress->is_reachable))) ||
+        (progress != nullptr && !record.is_retired &&
+         may_have_overrun(*line, *progress, job.interval, has_revision));
+    if (is_member && progress != nullptr) {
+      indexes.push_back(line - lines.data());
     }
-    // An edit that leaves the role as it is does not rewrite the manifest.
-    if (source != nullptr ? source->membership.role != membership.role : is_member) {
-      members.push_back({.name = record.name, .membership = membership});
+    // An edit that leaves the role and the host as they are does not rewrite the manifest.
+    if (source == nullptr ? is_member
+                          : source->membership.role != member.membership.role ||
+                                source->previous_end_ns < member.previous_end_ns) {
+      members.push_back(std::move(member));
     }
   }
   join_sources(manifest, members);
@@ -96,7 +123,7 @@ void settle_members(const SliceJob& job, std::span<const StreamSource> lines,
     }
     if (source.get_state() == SourceState::kMissing &&
         (record == nullptr ||
-         !can_read_source(*record, find_source_line(lines, source.name), job.interval))) {
+         !can_read_source(*record, find_source_line(lines, source.name), &source, job.interval))) {
       outcome.lacks_unlisted_source = true;
     }
     if (record == nullptr) {

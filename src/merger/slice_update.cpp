@@ -306,7 +306,10 @@ class SliceUpdate {
         SourceOutcome& outcome = get_outcome(blocks.source_index);
         outcome.error = describe_error(blocks);
         outcome.has_timed_out = outcome.has_timed_out || blocks.has_timed_out;
-        if (blocks.is_file_gone) {
+        // A complete slice cannot wait, because the publisher may prune the only trace of the file.
+        if (blocks.is_file_gone ||
+            (blocks.is_absent && get_source(sources_[blocks.source_index].name).get_state() ==
+                                     SourceState::kComplete)) {
           MergedFile& file = get_source(sources_[blocks.source_index].name).get_file(id);
           file.name =
               file.name.empty() ? get_final_file_name(blocks.ranges[0].file.name) : file.name;
@@ -324,7 +327,9 @@ class SliceUpdate {
   }
 
   void record_listing(SourceOutcome& outcome, const SourceListing& listing) {
-    MergedSource& source = get_source(sources_[outcome.source_index].name);
+    const StreamSource& line = sources_[outcome.source_index];
+    const SourceRecord& record = *job_.table->find_record(line.name);
+    MergedSource& source = get_source(line.name);
     for (const ListedLoss& loss : listing.losses) {
       require_bytes(source.get_file(loss.file_id), loss.end_offset);
     }
@@ -332,8 +337,12 @@ class SliceUpdate {
       return;
     }
     const bool has_passed = listing.watermark_ns >= job_.interval.end_ns;
-    const bool has_gap =
-        listing.has_gap || overlaps_gap(job_.interval, listing, job_.table->accepted_reboot_end_ns);
+    // A host proves nothing about the lifetime of another host of its name.
+    const bool is_own_time = record.is_host_after(
+        line, source.membership.edit_number != 0 ? source.previous_end_ns
+                                                 : record.get_previous_end_ns(job_.interval));
+    const bool has_gap = listing.has_gap || !is_own_time ||
+                         overlaps_gap(job_.interval, listing, job_.table->accepted_reboot_end_ns);
     if (has_passed && source.coverage != SourceState::kComplete) {
       source.coverage = has_gap ? SourceState::kGap : SourceState::kComplete;
       if (!has_gap) {

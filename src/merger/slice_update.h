@@ -88,7 +88,8 @@ struct NewBlocks {
   std::uint64_t end_offset = 0;  ///< The blocks before it were merged; 0 if none was.
   std::string error;             ///< Why the others were not.
   bool has_timed_out = false;
-  bool is_file_gone = false;
+  bool is_absent = false;     ///< The listed name lacks them, perhaps only after a rename.
+  bool is_file_gone = false;  ///< It is absent, and the publisher has had time to list a rename.
 };
 
 /// Identifies a stamp file in a revision.

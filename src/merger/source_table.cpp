@@ -2,9 +2,13 @@
 
 #include <algorithm>
 #include <array>
+#include <ranges>
 
 namespace curlew {
 namespace {
+
+/// Beyond this, the two closest overruns are united.
+constexpr std::size_t kMaxOverrunCount = 64;
 
 /// Adjacent intervals stay separate, because they may belong to two hosts.
 void add_lifetimes(std::vector<StreamInterval>& intervals, std::span<const StreamInterval> added) {
@@ -132,6 +136,23 @@ bool SourceRecord::accepts_line(const StreamSource& line, const StreamInterval& 
          line.lifetime.overlaps(add_lifetime_margin(slice));
 }
 
+std::int64_t SourceRecord::get_previous_end_ns(const StreamInterval& slice) const {
+  const StreamInterval reach = overlaps_any(lifetimes, slice) ? slice : add_lifetime_margin(slice);
+  std::int64_t end_ns = 0;
+  for (std::size_t index = 1; index < lifetimes.size() && lifetimes[index].begin_ns < reach.end_ns;
+       ++index) {
+    end_ns = lifetimes[index - 1].end_ns;
+  }
+  return end_ns;
+}
+
+bool SourceRecord::is_host_after(const StreamSource& line, std::int64_t previous_end_ns) const {
+  return line.lifetime.begin_ns >= previous_end_ns &&
+         std::none_of(lifetimes.begin(), lifetimes.end() - 1, [&](const StreamInterval& closed) {
+           return closed.end_ns > previous_end_ns && closed.end_ns <= line.lifetime.begin_ns;
+         });
+}
+
 bool SourceRecord::is_after_lifetime(const StreamInterval& slice) const {
   return slice.begin_ns >= lifetimes.front().end_ns && !overlaps_any(lifetimes, slice);
 }
@@ -146,16 +167,23 @@ bool SourceRecord::add_coverage(const StreamInterval& slice) {
 }
 
 bool SourceRecord::add_overrun(const StreamInterval& slice) {
-  // One interval stands for all the overruns between two lifetimes.
-  StreamInterval united = slice;
-  for (const StreamInterval& overrun : overruns) {
-    const StreamInterval hull{std::min(overrun.begin_ns, united.begin_ns),
-                              std::max(overrun.end_ns, united.end_ns)};
-    united = overlaps_any(lifetimes, hull) ? united : hull;
+  if (overlaps_any(overruns, slice)) {
+    return false;
   }
-  const std::vector<StreamInterval> previous = overruns;
-  add_lifetimes(overruns, {&united, 1});
-  return overruns != previous;
+  add_lifetimes(overruns, {&slice, 1});
+  const auto get_distance = [this](std::size_t index) {
+    return overruns[index].begin_ns - overruns[index - 1].end_ns;
+  };
+  while (overruns.size() > 1) {
+    const std::size_t closest =
+        std::ranges::min(std::views::iota(std::size_t{1}, overruns.size()), {}, get_distance);
+    if (get_distance(closest) > 0 && overruns.size() <= kMaxOverrunCount) {
+      break;
+    }
+    overruns[closest - 1].end_ns = overruns[closest].end_ns;
+    overruns.erase(overruns.begin() + static_cast<std::ptrdiff_t>(closest));
+  }
+  return true;
 }
 
 bool SourceRecord::add_rollback(const IndexPosition& rollback) {

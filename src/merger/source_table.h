@@ -48,6 +48,10 @@ struct SourceRecord {
   /// Returns whether the location of `line` may speak for the source in `slice`. That of an
   /// outdated line may be an earlier host of this name.
   [[nodiscard]] bool accepts_line(const StreamSource& line, const StreamInterval& slice) const;
+  /// Returns the end of the lifetime before the one whose host must complete `slice`, or 0.
+  [[nodiscard]] std::int64_t get_previous_end_ns(const StreamInterval& slice) const;
+  /// Returns whether `line` is of the host whose lifetime follows `previous_end_ns`.
+  [[nodiscard]] bool is_host_after(const StreamSource& line, std::int64_t previous_end_ns) const;
   /// Returns whether `slice` follows the end of a lifetime, and is in no other.
   [[nodiscard]] bool is_after_lifetime(const StreamInterval& slice) const;
 

@@ -186,7 +186,8 @@ void SourceClient::read_range(const std::shared_ptr<RangeCall>& call) {
   call->read.name = call->names[call->attempt_count++];
   reader_(call->read, [this, call](const Result<std::optional<std::string>>& result) {
     if (!result) {
-      call->callback(name_error(call->read.name, result.error()));
+      call->callback(tl::unexpected(Error{
+          result.error().kind, fmt::format("{}: {}", call->read.name, result.error().message)}));
     } else if (*result) {
       if (call->attempt_count > 1 && call->attempt_count == call->names.size()) {
         const std::scoped_lock lock(mutex_);

@@ -30,7 +30,7 @@ struct RangeRequest {
 
 struct FetchedRanges {
   /// For each request, exactly its bytes, which are not yet validated. The error has the kind
-  /// kBadInput if the file is gone or the range exceeds the memory limit, which a retry won't cure.
+  /// kBadInput if the file is gone or too short, or the range exceeds the memory limit.
   std::vector<Result<std::span<const std::byte>>> results;
   std::shared_ptr<void> storage;  ///< Owns the bytes.
 };

@@ -33,7 +33,8 @@ Result<std::optional<std::string>> read_from_directory(const std::filesystem::pa
   CURLEW_ASSIGN_OR_RETURN(const std::size_t size,
                           read_at_offset(file, read.offset, read.destination));
   if (size < read.destination.size()) {
-    return make_failure("the file ends before offset {}", read.offset + read.destination.size());
+    return make_input_error("the file ends before offset {}",
+                            read.offset + read.destination.size());
   }
   return "";
 }
@@ -110,6 +111,8 @@ SourceReader make_http_reader(HttpClient& client, std::string base_url) {
         callback(std::move(response->body));
       } else if (response->status == 404) {
         callback(std::nullopt);
+      } else if (response->status == 416) {
+        callback(make_input_error("the file ends before the range: status 416"));
       } else {
         callback(make_failure("the server answered with status {}", response->status));
       }

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "merger/settings_tracker.h"
+
 namespace curlew {
 namespace {
 
@@ -113,6 +115,23 @@ TEST(SourceTableTest, SliceNextToALifetimeWaitsAndAnOverrunOutlastsTheRemoval) {
   ASSERT_TRUE(merger.start_with(std::nullopt));
   peer.table.join_table(merger.table);
   EXPECT_EQ(peer.get_record().get_role({2 * kEndNs, 3 * kEndNs}), SourceRole::kExpected);
+}
+
+TEST(SourceTableTest, SliceBetweenTwoOverrunsIsNotExpected) {
+  SourceRecord record{.lifetimes = {{0, 1}}};
+  for (const std::int64_t second : {5, 7, 8}) {
+    EXPECT_TRUE(record.add_overrun({second * 1'000'000'000, (second + 1) * 1'000'000'000}));
+  }
+  EXPECT_EQ(record.get_role({6'000'000'000, 7'000'000'000}), SourceRole::kExcluded);
+  EXPECT_EQ(record.overruns.size(), 2U);
+}
+
+TEST(SettingsTrackerTest, NewMergerWithholdsOnlyTheSlicesBeforeItsNewPeersStart) {
+  SettingsTracker tracker =
+      SettingsTracker::start_run({.options = {.merger_count = 3}, .current_slice = 14}, {}).value();
+  const StreamSettings peer{.unconfirmed_end_slice = 10};
+  tracker.observe_peer(1, &peer);
+  EXPECT_EQ(tracker.get_settings().unconfirmed_end_slice, 10);
 }
 
 }  // namespace

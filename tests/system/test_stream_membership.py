@@ -77,6 +77,35 @@ def test_replacement_of_a_lost_host_leaves_its_gap(
     assert "its events: b" in result.stderr
 
 
+@pytest.mark.parametrize("offset_ns", [0, SLICE_NS // 2])
+def test_replacement_inherits_no_coverage_from_a_host_that_outlives_its_to(
+    stream: DirectoryStream, offset_ns: int
+) -> None:
+    end_ns = stream.start_ns + SECOND_NS + offset_ns
+    stream.start_publishers()
+    stream.start_mergers(f"a a\nb b to={end_ns}\n")
+    stream.wait_for_states(COMPLETE)
+    restart_mergers(stream, f"a a\nb c from={end_ns}\n")
+    stream.wait_for_states(["complete"] * 2 + ["sealed"] * 18)
+    (stream.directory / "c").mkdir()
+    stream.start_publishers("c")
+    stream.wait_for_states(COMPLETE)
+
+
+@pytest.mark.parametrize("offset_ns", [0, SLICE_NS // 2])
+def test_replacement_with_an_old_index_completes_no_slice_of_the_lost_host(
+    stream: DirectoryStream, offset_ns: int
+) -> None:
+    end_ns = stream.start_ns + SECOND_NS + offset_ns
+    (stream.directory / "c").mkdir()
+    stream.start_publishers("ac")
+    stream.start_mergers(f"a a\nb b to={end_ns}\n")
+    stream.wait_for_states(["sealed"] * 3 + ["complete"] * 17)
+    restart_mergers(stream, f"a a\nb c from={end_ns}\n")
+    gap_count = 3 if offset_ns else 2
+    stream.wait_for_states(["gap"] * gap_count + COMPLETE[gap_count:])
+
+
 def test_recomputed_slice_of_a_removed_host_has_a_gap(stream: DirectoryStream) -> None:
     write_each_slice(stream, "b/feed.stamps", 2)
     stream.start_publishers()
@@ -195,12 +224,28 @@ def test_file_whose_name_was_reused_leaves_a_gap(stream: DirectoryStream) -> Non
     wait_until((stream.directory / "a/curlew-index/checkpoint").exists, "the index")
     stream.start_mergers()
     stream.wait_for_states(COMPLETE)
-    stream.kill_process("a")
     stream.remove_mergers()
     (stream.directory / "a/feed.stamps").unlink()
     stream.write_file("a/feed.stamps", [time.time_ns()] * 100)
     stream.start_mergers()
     stream.wait_for_states(["gap", *COMPLETE[1:]])
+
+
+@pytest.mark.parametrize("is_truncated", [False, True])
+def test_absent_bytes_give_a_gap_only_once_the_publisher_could_have_listed_a_rename(
+    stream: DirectoryStream, is_truncated: bool
+) -> None:
+    write_each_slice(stream, "a/feed.stamps", 1)
+    stream.start_publishers()
+    stream.start_mergers()
+    stream.wait_for_states(COMPLETE)
+    stream.remove_mergers()
+    path = stream.directory / "a/feed.stamps"
+    with pause_processes([stream.processes["a"].pid]):
+        os.truncate(path, 200) if is_truncated else path.rename(path.with_stem("renamed"))
+        stream.start_mergers()
+        assert stream.read_manifests()[0]["state"] == "sealed"
+    stream.wait_for_states(["gap" if is_truncated else "complete", *COMPLETE[1:]])
 
 
 def test_source_whose_disk_is_unmounted_after_its_listing_has_no_gap(

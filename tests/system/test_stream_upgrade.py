@@ -59,7 +59,7 @@ def test_upgrade_keeps_every_event_and_the_removed_hosts(stream: DirectoryStream
     for host in "ab":
         options = ["--runtime-dir", stream.runtime_directory]
         start_old_command(stream, host, *options, "publish", host, "--since=2020-01-01")
-    lines = f"a a\nb b to={stream.start_ns + SECOND_NS - 40_000_000}\n"
+    lines = f"a a\nb b to={stream.start_ns + SECOND_NS}\n"
     assert run_old_stream(stream, lines) == expected
     stream.kill_process("b")
     shutil.rmtree(stream.directory / "b")
@@ -75,7 +75,7 @@ def test_upgrade_keeps_every_event_and_the_removed_hosts(stream: DirectoryStream
     for sources in (lines, "a a\n"):
         stream.start_mergers(sources)
         follow_live_slices()
-    assert stream.run_follow().stdout == expected
+        assert stream.run_follow().stdout == expected
     assert read_stored_manifests() == old_manifests
 
     # Then upgrade the host. A late event revises a slice of the old release.
