@@ -40,6 +40,7 @@ class LiveHost final : public ScoredHost {
 
   /// An orderly stop writes the last seconds of the history.
   void stop_task() override {
+    report_daemon_exit();
     if (is_load_unchecked_) {
       read_status(daemon.get_process_id(), true);
     }
@@ -205,8 +206,16 @@ class LiveHost final : public ScoredHost {
     return {};
   }
 
+  /// Precedes each signal that ends the daemon, after which its own exit could not be told apart.
+  void report_daemon_exit() {
+    if (const Result<> result = daemon.check_running(); !result) {
+      context.record_failure(result.error());
+    }
+  }
+
   void kill_daemon() {
     const std::optional<pid_t> process_id = daemon.get_process_id();
+    report_daemon_exit();
     daemon.kill_process();
     read_status(process_id, true);
     is_load_unchecked_ = false;

@@ -9,6 +9,7 @@
 #include "bench/live/machine_limits.h"
 #include "bench/live/merge_check.h"
 #include "bench/live/run_supervisor.h"
+#include "bench/sim/scenario_file.h"
 #include "bench/live/scored_host.h"
 #include "bench/live/stamping_task.h"
 #include "bench/live/tunnel_interface.h"
@@ -101,12 +102,16 @@ RunDescription describe_live_run(const sim::Scenario& scenario, const ShardLayou
   return description;
 }
 
-std::uint32_t compute_configuration_digest(const RunDescription& description) {
-  std::string text = description.scenario_text;
+std::uint32_t compute_configuration_digest(const RunDescription& description,
+                                           const sim::Scenario& scenario) {
+  Bytes inputs;
+  ByteWriter writer(inputs);
+  writer.write_string(description.scenario_text);
+  sim::write_recordings(scenario, writer);
   for (const auto& shard : description.shards) {
-    text += fmt::format(" {}", shard.host_count);
+    writer.write_number(shard.host_count);
   }
-  return compute_crc32(view_as_bytes(text));
+  return compute_crc32(inputs);
 }
 
 /// The relays' machines. Each shard runs all of them, and the servers that they poll, on loopback.
@@ -191,8 +196,8 @@ Result<Score> run_live_cluster(const sim::Scenario& scenario, const ShardOptions
                           prepare_relays(scenario, hand_over.time));
 
   CURLEW_ASSIGN_OR_RETURN(
-      AgreedStart start,
-      agree_on_start(layout, compute_configuration_digest(description), options.start_timeout));
+      AgreedStart start, agree_on_start(layout, compute_configuration_digest(description, scenario),
+                                        options.start_timeout));
   const RunPlan plan{
       scenario, description, hosts, hand_over.time,
       RunClock(hand_over.time - kServerStartDuration + start.elapsed_clock.read_time())};

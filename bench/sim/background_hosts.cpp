@@ -31,7 +31,7 @@ BackgroundHosts::BackgroundHosts(const Scenario& scenario, std::size_t server_in
       load * to_microseconds(scenario.servers[server_index].service_time) < kMaxLightWaitUs;
   const auto count = static_cast<std::size_t>(
       is_light ? kLightRepresentativeCount
-               : std::min(load / kLoadPerRepresentative, kMaxRepresentativeCount));
+               : std::clamp(load / kLoadPerRepresentative, 1.0, kMaxRepresentativeCount));
   const std::size_t path_count = is_light ? 0 : std::min(client_host_indexes.size(), kMaxPathCount);
   for (std::size_t index = 0; index < path_count; ++index) {
     paths_.emplace_back(

@@ -61,6 +61,7 @@ class ScheduleBuilder {
       add_fault(HostFaultKind::kCounterJump).amount = jump->step;
     }
     const auto* restart = std::get_if<Restart>(&event.effect);
+    has_deferred_crash_ |= restart != nullptr && state_.is_frozen;
     if (restart == nullptr || restart->disk == DiskState::kKept) {
       return;
     }
@@ -98,10 +99,13 @@ class ScheduleBuilder {
   }
 
   void add_daemon_transitions(const Conditions& required) {
-    if (required.is_daemon_down && !state_.is_daemon_down) {
+    const bool has_deferred_crash = std::exchange(has_deferred_crash_, false);
+    if ((required.is_daemon_down || has_deferred_crash) && !state_.is_daemon_down) {
       add_fault(HostFaultKind::kCrash);
+      state_.is_daemon_down = true;
       state_.is_paused = false;
-    } else if (!required.is_daemon_down && state_.is_daemon_down) {
+    }
+    if (!required.is_daemon_down && state_.is_daemon_down) {
       HostFault& start = add_fault(HostFaultKind::kStart);
       start.disk = std::exchange(next_disk_, DiskState::kKept);
       start.snapshot_time = snapshot_time_;
@@ -121,6 +125,7 @@ class ScheduleBuilder {
   std::vector<HostFault> faults_;
   ScenarioTime time_{};
   Conditions state_;
+  bool has_deferred_crash_ = false;  ///< It fell into a freeze, and takes effect at the thaw.
   DiskState next_disk_ = DiskState::kKept;
   ScenarioTime snapshot_time_{};
   Duration suspended_duration_{};

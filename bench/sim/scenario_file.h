@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "bench/sim/scenario.h"
+#include "common/byte_stream.h"
 #include "common/result.h"
 
 namespace curlew::sim {
@@ -17,6 +18,9 @@ namespace curlew::sim {
 
 /// Returns TOML that parse_scenario() reads back as the same scenario.
 [[nodiscard]] std::string format_scenario(const Scenario& scenario);
+
+/// Writes the contents of the links' recordings, of which that TOML has only the paths.
+void write_recordings(const Scenario& scenario, ByteWriter& writer);
 
 /// Returns the value of the event's `kind` key.
 [[nodiscard]] std::string_view get_kind_name(const Event& event);

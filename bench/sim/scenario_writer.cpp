@@ -4,6 +4,7 @@
 #include <iomanip>
 #include <sstream>
 
+#include "bench/sim/delay_recording.h"
 #include "bench/sim/scenario_file.h"
 #include "bench/sim/scenario_schema.h"
 #include "common/duration_text.h"
@@ -128,6 +129,15 @@ std::string format_event_details(const Scenario& scenario, const Event& event) {
     return line.ends_with(" 0") || line.ends_with(R"( "0s")") || line == R"(links = "all")";
   });
   return fmt::format("{}", fmt::join(lines, ", "));
+}
+
+void write_recordings(const Scenario& scenario, ByteWriter& writer) {
+  for (const Link& link : scenario.links) {
+    writer.write_number<std::uint8_t>(link.recording ? 1 : 0);
+    if (link.recording) {
+      link.recording->write_contents(writer);
+    }
+  }
 }
 
 std::string format_scenario(const Scenario& scenario) {

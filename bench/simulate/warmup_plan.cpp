@@ -83,12 +83,7 @@ Bytes encode_warmup_inputs(const WarmupPlan& plan, const SimulationOptions& opti
   Bytes inputs;
   ByteWriter writer(inputs);
   writer.write_string(sim::format_scenario(scenario));
-  for (const sim::Link& link : scenario.links) {
-    writer.write_number<std::uint8_t>(link.recording ? 1 : 0);
-    if (link.recording) {
-      link.recording->write_contents(writer);
-    }
-  }
+  sim::write_recordings(scenario, writer);
   writer.write_number(max_run_time.count());
   writer.write_number(max_planned_time.count());
   writer.write_number(hosts ? hosts->get_host_count() : 0);

@@ -108,6 +108,18 @@ TEST(FaultScheduleTest, MergesOverlappingEvents) {
                           Pair(30s, kStart), Pair(30s, kPause), Pair(50s, kResume)));
 }
 
+TEST(FaultScheduleTest, DefersACrashWithinAFreezeWithItsDisk) {
+  const Scenario scenario = make_test_scenario(
+      "{at = '10s', duration = '20s', kind = 'freeze'},"
+      "{at = '15s', duration = '5s', kind = 'restart', mode = 'crash', disk = 'empty'},"
+      "{at = '60s', duration = '5s', kind = 'restart', mode = 'crash'}");
+  ASSERT_THAT(list_faults(scenario),
+              ElementsAre(Pair(10s, kFreeze), Pair(30s, kThaw), Pair(30s, kCrash),
+                          Pair(30s, kStart), Pair(60s, kCrash), Pair(65s, kStart)));
+  EXPECT_EQ(build_fault_schedule(scenario, 0)[3].disk, DiskState::kEmpty);
+  EXPECT_EQ(build_fault_schedule(scenario, 0)[5].disk, DiskState::kKept);
+}
+
 TEST(FaultScheduleTest, StaleDiskIsEmptyInFirstHourAndSnapshotLater) {
   const Scenario scenario = make_test_scenario(
       "{at = '30m', every = '70m', count = 2, duration = '1s', kind = 'restart', mode = 'crash',"

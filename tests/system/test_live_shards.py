@@ -7,6 +7,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from live_bench import HOST_COUNT, read_score, start_live_bench, wait_for_children, write_scenario
+from programs import wait_until
 
 SHARD_COUNT = 3
 SCORED_SECONDS = 8
@@ -83,3 +84,21 @@ def test_shards_with_different_seeds_refuse_to_start(tmp_path: Path) -> None:
         for shard in first + second:
             assert "has another scenario" in shard.communicate(timeout=100)[1]
             assert shard.returncode == 2
+
+
+def test_shards_with_different_recordings_refuse_to_start(tmp_path: Path) -> None:
+    scenario = write_scenario(tmp_path, 600)
+    link = 'between = ["a", "b"], delay = "200us"'
+    scenario.write_text(scenario.read_text().replace(link, f'{link}, recorded_delays = "d.csv"'))
+
+    def write_recording(delay_us: int) -> None:
+        rows = "".join(f"{second},0,{delay_us},{delay_us}\n" for second in range(10))
+        (tmp_path / "d.csv").write_text(f"send_time_s,server_index,forward_us,reverse_us\n{rows}")
+
+    write_recording(200)
+    with start_shards(scenario, [0]) as first:
+        wait_until((tmp_path / "curlew-results.db").exists, "the first shard's store")
+        write_recording(300)
+        with start_shards(scenario, [1]) as second:
+            for shard in first + second:
+                assert "has another scenario" in shard.communicate(timeout=100)[1]

@@ -1,6 +1,7 @@
 """The verdict of a live run whose bench, servers or store fail."""
 
 import contextlib
+import json
 import os
 import signal
 import sqlite3
@@ -17,7 +18,8 @@ from live_bench import (
     wait_for_children,
     write_scenario,
 )
-from programs import wait_until
+from open_bug import expect_open_bug
+from programs import pause_processes, wait_until
 from recorded_runs import read_sqlite_batches, record_run
 
 # At any moment, some replies are on their way to each daemon.
@@ -85,6 +87,44 @@ def test_failed_server_makes_the_run_invalid(
     assert score["verdict"] == "invalid"
     assert score["metrics"]["process_failure_count"] == 1
     assert any(expected_reason in reason for reason in score["invalid_reasons"])
+
+
+def test_daemon_that_exits_after_its_last_probe_makes_the_run_invalid(tmp_path: Path) -> None:
+    scenario = write_scenario(tmp_path, 14)
+    scenario.write_text(f'probe_interval = "14s"\n{scenario.read_text()}')
+    with start_live_bench(scenario) as bench:
+        wait_for_scored_period(bench, tmp_path)
+        for process_id in wait_for_children(bench, "curlew-bench-daemon", HOST_COUNT):
+            os.kill(process_id, signal.SIGKILL)
+        score = read_score(bench, expected_exit_code=1)
+    assert score["metrics"]["process_failure_count"] == HOST_COUNT
+
+
+def test_stalled_daemons_make_the_run_invalid(tmp_path: Path) -> None:
+    """No reply waits for them, because the servers are down."""
+    with start_live_bench(write_scenario(tmp_path, 20, (0, 'kind = "server_outage"'))) as bench:
+        wait_for_scored_period(bench, tmp_path)
+        daemons = wait_for_children(bench, "curlew-bench-daemon", HOST_COUNT)
+        with pause_processes(daemons):
+            time.sleep(10)
+        verdict = json.loads(bench.communicate(timeout=600)[0])["verdict"]
+    expect_open_bug(
+        verdict,
+        is_correct=verdict == "invalid",
+        has_symptom=verdict == "passed",
+        journal_file="bug-live-stalled-daemons-pass.md",
+    )
+
+
+def test_live_run_counts_alarms(tmp_path: Path) -> None:
+    with start_live_bench(write_scenario(tmp_path, 25, (0, 'kind = "server_outage"'))) as bench:
+        alarms = read_score(bench, expected_exit_code=0)["alarms"]
+    expect_open_bug(
+        alarms,
+        is_correct=alarms is None or "quorum_lost" in alarms,
+        has_symptom=alarms == {},
+        journal_file="bug-live-reports-no-alarms.md",
+    )
 
 
 def test_store_that_is_locked_at_the_start_does_not_stall_the_run(tmp_path: Path) -> None:
