@@ -246,6 +246,10 @@ class CopyCheck {
         continue;
       }
       const MergedFile* file = source->find_file(id);
+      // A host that writes past its `to` is not awaited, although its watermark has not passed.
+      if (file != nullptr && source->coverage == SourceState::kMissing) {
+        continue;
+      }
       if (file != nullptr ? file->end_offset < end_offset || file->has_gap() : end_offset != 0) {
         continue;
       }

@@ -86,6 +86,13 @@ def test_shards_with_different_seeds_refuse_to_start(tmp_path: Path) -> None:
             assert shard.returncode == 2
 
 
+def has_socket(process_id: int) -> bool:
+    with contextlib.suppress(FileNotFoundError):
+        paths = Path(f"/proc/{process_id}/fd").iterdir()
+        return any(int(path.name) > 2 and path.is_socket() for path in paths)
+    return False
+
+
 def test_shards_with_different_recordings_refuse_to_start(tmp_path: Path) -> None:
     scenario = write_scenario(tmp_path, 600)
     link = 'between = ["a", "b"], delay = "200us"'
@@ -97,7 +104,7 @@ def test_shards_with_different_recordings_refuse_to_start(tmp_path: Path) -> Non
 
     write_recording(200)
     with start_shards(scenario, [0]) as first:
-        wait_until((tmp_path / "curlew-results.db").exists, "the first shard's store")
+        wait_until(lambda: has_socket(first[0].pid), "the first shard's beacon", timeout=300)
         write_recording(300)
         with start_shards(scenario, [1]) as second:
             for shard in first + second:

@@ -25,7 +25,7 @@ def record_merged_events(
     unconfirmed_count = lines[::-1].index("null")
     command = [programs.PROGRAM_DIRECTORY / "curlewctl", "merge", "--state-dir", state_directory]
     served_rows = _read_rows([*command, "--as-served", stamp_path], is_killed)
-    refined_rows = _read_rows([*command, stamp_path], is_killed)
+    refined_rows = _read_rows([*command, "--accept-contradictions", stamp_path], is_killed)
     recorder.add_event(
         "merge",
         host,
