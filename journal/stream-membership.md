@@ -25,6 +25,7 @@ events. An outdated list, or a wrong `from`, left gaps that nothing ended.
 | 27 | A tie united a wrong `from` with its correction, and the correction then looked applied | A line is a no-op only if the last lifetime is its result. |
 | 2144 | An outdated edit overrode a `to`, and its merger lost its disk. The live host's line was then not accepted. | A line with the same `from` is the same host. |
 | 5547 | A `to` that a merger had only at its first start made no edit, so the replacement looked like a correction, and a slice was complete without the lost host | The previous line's `to` is applied first. |
+| 501501 | An old disk skipped the `to` step, and a standby machine's old index completed the lost host's slices | A source that has had another index proves no slice before its `from`. |
 | 107542 | A merger with an older table merged events after a `to`, but a later edit still excluded the host. Its file was released before its watermark had passed, which gave a false gap. | Such events raise the role at the manifest's own edit number, and a file is released by its source's coverage, not by its state. |
 
 With the old logic put back one rule at a time, the model fails within 13 seeds for each of these: a removed name is forgotten, a name has one lifetime, an empty disk does not
@@ -33,12 +34,12 @@ wait, `to` is trusted, and a gap is final.
 ## Cost
 
 With an empty disk and no answering peer, past slices wait. The slice after a lost host's `to` waits with the others if `to` is within 1 ms of its start.
-A new stream's start takes up to 1 s longer while a source has no listing. [The lattice](stream-lattice.md#cost) has the CPU time.
+A later `from` for a host that has had another index gives its incomplete slices before that time a gap. A new stream's start takes up to 1 s longer while a source has no listing. [The lattice](stream-lattice.md#cost) has the CPU time.
 
 ## Not closed
 
 - A merger with an old disk that goes from `b` straight to `b from=T` in a partition expects the old host until T. That time then has a gap, although it had no events.
 - If it has no evidence of the old host either, its inputs are those of a corrected `from`. Its slices lack the host until it reaches a peer.
 - An outdated edit can win if every merger that saw the later line has lost its disk. The log names the source, and the operator repeats the change.
-- A line whose location changes to another machine, without a `to`, gives the inputs of a host that has moved. If that machine's index is older, it completes the old host's last slices.
+- A line whose location changes to another machine, without a `to` or a `from`, gives the inputs of a host that has moved. If that machine's index is older, it completes the old host's last slices.
 - A single merger that loses `settings` has no other record of its removed hosts. Its stored slices keep them.

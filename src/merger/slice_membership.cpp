@@ -113,6 +113,18 @@ std::vector<std::size_t> select_members(const SliceJob& job, std::span<const Str
   return indexes;
 }
 
+bool is_own_time(const SliceJob& job, const StreamSource& line, const MergedSource& source,
+                 const SourceListing& listing) {
+  const SourceRecord& record = *job.table->find_record(line.name);
+  // Without a `to` in between, only its index tells a replacement from a corrected `from`.
+  if (listing.has_replaced_index && source.membership.role == SourceRole::kExpected &&
+      job.interval.end_ns <= line.lifetime.begin_ns) {
+    return false;
+  }
+  return record.is_host_after(
+      line, std::max(source.previous_end_ns, record.get_previous_end_ns(job.interval)));
+}
+
 void settle_members(const SliceJob& job, std::span<const StreamSource> lines,
                     SliceManifest& manifest, SliceOutcome& outcome) {
   for (MergedSource& source : manifest.sources) {

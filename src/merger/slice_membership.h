@@ -24,6 +24,11 @@ namespace curlew {
                                                       std::span<const StreamSource> lines,
                                                       bool has_revision, SliceManifest& manifest);
 
+/// Returns false if the slice may be of an earlier host of this name, about which `listing` proves
+/// nothing.
+[[nodiscard]] bool is_own_time(const SliceJob& job, const StreamSource& line,
+                               const MergedSource& source, const SourceListing& listing);
+
 /// Once the sources have been read, expects those that had events after their `to`, and ends the
 /// wait for retired ones. Reports in `outcome` what the table must learn.
 void settle_members(const SliceJob& job, std::span<const StreamSource> lines,

@@ -328,7 +328,6 @@ class SliceUpdate {
 
   void record_listing(SourceOutcome& outcome, const SourceListing& listing) {
     const StreamSource& line = sources_[outcome.source_index];
-    const SourceRecord& record = *job_.table->find_record(line.name);
     MergedSource& source = get_source(line.name);
     for (const ListedLoss& loss : listing.losses) {
       require_bytes(source.get_file(loss.file_id), loss.end_offset);
@@ -337,11 +336,7 @@ class SliceUpdate {
       return;
     }
     const bool has_passed = listing.watermark_ns >= job_.interval.end_ns;
-    // A host proves nothing about the lifetime of another host of its name.
-    const bool is_own_time = record.is_host_after(
-        line, source.membership.edit_number != 0 ? source.previous_end_ns
-                                                 : record.get_previous_end_ns(job_.interval));
-    const bool has_gap = listing.has_gap || !is_own_time ||
+    const bool has_gap = listing.has_gap || !is_own_time(job_, line, source, listing) ||
                          overlaps_gap(job_.interval, listing, job_.table->accepted_reboot_end_ns);
     if (has_passed && source.coverage != SourceState::kComplete) {
       source.coverage = has_gap ? SourceState::kGap : SourceState::kComplete;

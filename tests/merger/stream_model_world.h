@@ -373,11 +373,14 @@ class World : protected GroundTruth {
     return {};
   }
 
-  /// An old disk may refuse the current list. The operator then goes back to an earlier one.
+  /// An old disk may refuse the current list, and an empty one an outdated list. The operator then
+  /// tries the earlier lists, and then the latest ones.
   void restart_merger(std::size_t index) {
-    kill_merger(mergers_[index]);
-    while (!start_merger(index)) {
-      ASSERT_NE(mergers_[index].list_index--, 0U);
+    Merger& merger = mergers_[index];
+    kill_merger(merger);
+    for (std::size_t attempt_count = 1; !start_merger(index); ++attempt_count) {
+      ASSERT_LT(attempt_count, lists_.size());
+      merger.list_index = (merger.list_index + lists_.size() - 1) % lists_.size();
     }
   }
 

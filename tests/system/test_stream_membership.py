@@ -70,8 +70,10 @@ def test_replacement_of_a_lost_host_leaves_its_gap(
     assert "lacks b" in stream.run_command("follow", *options, "--sealed").stderr
     if has_to_step:
         restart_mergers(stream, f"a a\nb b to={lost_ns + SECOND_NS}\n")
-    stream.start_command("b", "--runtime-dir", stream.runtime_directory, "publish", "b")
-    restart_mergers(stream, f"a a\nb b from={time.time_ns() + 5 * SECOND_NS}\n")
+    for name in ("merger0", "merger1"):
+        stream.kill_process(name)
+    stream.start_publishers("b")  # Its index reaches back, as that of a standby machine does.
+    stream.start_mergers(f"a a\nb b from={time.time_ns() + 5 * SECOND_NS}\n")
     result = stream.run_command("follow", *options)
     assert result.returncode == 1, result.stderr
     assert "its events: b" in result.stderr
