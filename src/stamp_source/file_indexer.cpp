@@ -48,7 +48,7 @@ bool raise_watermark(const IndexUpdate& update, WriterPosition& position, std::i
   }
   position.watermark_ns = std::max(
       position.watermark_ns, add_time_offset(watermark_ns, -(max_distance_ns + kIndexMarginNs)));
-  if (watermark_ns >= position.reindexed_end_ns) {
+  if (!position.is_reindexed(watermark_ns != kNoTimeNs ? watermark_ns : position.max_time_ns)) {
     position.reindexed_end_ns = kNoTimeNs;
   }
   return true;
@@ -66,6 +66,11 @@ Result<std::optional<FileIndexer>> FileIndexer::open(const IndexUpdate& update,
   const BlockHeader header = previous.value_or(LocatedBlock{}).header;
   position.file_watermark_ns = std::max(position.file_watermark_ns, header.watermark_ns);
   return FileIndexer(std::move(*file), header);
+}
+
+void FileIndexer::keep_loss(const WriterPosition& position, FoundLoss found) {
+  found.loss.may_be_merged = position.is_reindexed(found.loss.interval.begin_ns);
+  losses_.push_back(std::move(found));
 }
 
 Result<FileEvidence> FileIndexer::read_evidence(const IndexUpdate& update) {
@@ -130,8 +135,9 @@ Result<> FileIndexer::add_block_loss(const IndexUpdate& update, const WriterPosi
     }
   }
   const ListedFile& file = file_.get_file();
-  losses_.push_back({{file.get_id(), position.offset, end_offset, interval},
-                     fmt::format("{}: byte {}: the block is damaged", file.name, position.offset)});
+  keep_loss(position,
+            {{file.get_id(), position.offset, end_offset, interval},
+             fmt::format("{}: byte {}: the block is damaged", file.name, position.offset)});
   return {};
 }
 
@@ -155,8 +161,8 @@ Result<> FileIndexer::add_refusal_loss(const IndexUpdate& update, const WriterPo
         add_time_offset(std::max(header.watermark_ns, header.totals.max_time_ns), kLossMarginNs);
   }
   interval.begin_ns = std::min(interval.begin_ns, add_time_offset(interval.end_ns, -1));
-  losses_.push_back({{.file_id = file.get_id(), .interval = interval},
-                     fmt::format("{}: the writer has refused events", file.name)});
+  keep_loss(position, {{.file_id = file.get_id(), .interval = interval},
+                       fmt::format("{}: the writer has refused events", file.name)});
   return {};
 }
 
@@ -169,12 +175,12 @@ Result<> FileIndexer::check_file_end(const IndexUpdate& update, const WriterPosi
   const ListedFile& file = file_.get_file();
   CURLEW_ASSIGN_OR_RETURN(const auto next_event_ns,
                           find_next_file_time(update, position, file.get_id()));
-  losses_.push_back({{.file_id = file.get_id(),
-                      .begin_offset = position.offset,
-                      .end_offset = get_loss_end_offset(evidence),
-                      .interval = find_loss_interval(update, position, evidence, next_event_ns)},
-                     fmt::format("{}: byte {}: the file is truncated or its end is damaged",
-                                 file.name, position.offset)});
+  keep_loss(position, {{.file_id = file.get_id(),
+                        .begin_offset = position.offset,
+                        .end_offset = get_loss_end_offset(evidence),
+                        .interval = find_loss_interval(update, position, evidence, next_event_ns)},
+                       fmt::format("{}: byte {}: the file is truncated or its end is damaged",
+                                   file.name, position.offset)});
   return {};
 }
 
@@ -194,8 +200,8 @@ Result<bool> FileIndexer::index_block(IndexUpdate& update, WriterPosition& posit
   if (header.event_count > 0 && !add_ranges(update, position, block, payload)) {
     CURLEW_RETURN_IF_ERROR(add_block_loss(update, position, header.totals, block.get_end_offset()));
     if (!losses_.empty()) {  // The checksum matches, so no copy of the file is better.
-      losses_.back().loss = {.file_id = losses_.back().loss.file_id,
-                             .interval = losses_.back().loss.interval};
+      losses_.back().loss.begin_offset = 0;
+      losses_.back().loss.end_offset = ListedLoss::kUnknownOffset;
     }
   }
   if (header.totals.refused_event_count > previous_.totals.refused_event_count) {

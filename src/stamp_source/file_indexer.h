@@ -45,6 +45,7 @@ class FileIndexer {
                           const stamp_format::FileTotals& totals, std::uint64_t end_offset);
   Result<> add_refusal_loss(const IndexUpdate& update, const WriterPosition& position,
                             const stamp_format::BlockHeader& header);
+  void keep_loss(const WriterPosition& position, FoundLoss found);
   Result<stamp_format::FileEvidence> read_evidence(const IndexUpdate& update);
 
   LocalStampFile file_;

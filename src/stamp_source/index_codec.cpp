@@ -190,7 +190,7 @@ void visit_fields(MaybeConst<PublisherRun> auto& run, auto& visitor) {
 
 void visit_fields(MaybeConst<ListedLoss> auto& loss, auto& visitor) {
   visitor(loss.file_id.writer_id, loss.file_id.file_index, loss.begin_offset, loss.end_offset,
-          loss.interval);
+          loss.interval, loss.may_be_merged);
 }
 
 void visit_fields(MaybeConst<HostBoot> auto& boot, auto& visitor) {
@@ -211,7 +211,7 @@ Bytes encode_stamp_index(const StampIndex& index) {
         for (const auto& [id, indexed] : index.files) {
           encode_indexed_file(indexed, encoder, writer);
         }
-        encoder(index.runs, index.losses, index.boots);
+        encoder(index.runs, index.losses, index.boots, index.start_ns);
       });
 }
 
@@ -239,7 +239,7 @@ Result<StampIndex> decode_stamp_index(ByteView bytes, std::optional<StreamInterv
       reader.require_valid(index.runs.size() <= kMaxPublisherRunCount);
     }
     if (version >= 3) {
-      decoder(index.losses, index.boots);
+      decoder(index.losses, index.boots, index.start_ns);
       reader.require_valid(index.losses.size() <= kMaxLossCount &&
                            index.boots.size() <= kMaxBootCount &&
                            std::ranges::all_of(index.losses, [](const ListedLoss& loss) {

@@ -33,6 +33,8 @@ struct WriterPosition {
   bool is_in_gap = false;  ///< Only from a checkpoint of version 1: the gap is not yet listed.
   stamp_format::Placement placement;  ///< Its checksum is 0.
 
+  /// Returns whether an earlier index or position may have listed an event at `time_ns`.
+  [[nodiscard]] bool is_reindexed(std::int64_t time_ns) const { return time_ns < reindexed_end_ns; }
   bool operator==(const WriterPosition&) const = default;
 };
 

@@ -48,10 +48,8 @@ void IndexUpdate::add_gap(const StreamInterval& interval) {
 
 void IndexUpdate::add_loss(FoundLoss found) {
   StreamInterval& interval = found.loss.interval;
-  // Without a lower limit, it would take the completeness of all slices of earlier indexes.
-  if (interval.begin_ns < 0 && !index.gaps.empty() && index.gaps[0].begin_ns == kNoTimeNs) {
-    interval.begin_ns = index.gaps[0].end_ns;
-  }
+  // Earlier times are a gap anyway, and an earlier index may have listed their events.
+  interval.begin_ns = std::max(interval.begin_ns, index.start_ns);
   interval.end_ns = std::min(interval.end_ns, add_time_offset(max_watermark_ns, kMaxGapLeadNs));
   if (interval.begin_ns < interval.end_ns) {
     add_if_late(index.add_loss(found.loss));

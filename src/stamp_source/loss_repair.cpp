@@ -80,6 +80,7 @@ Result<> LossRepair::continue_job(IndexUpdate& update, Job& job) {
     }
     for (FoundLoss& found : job.indexer.take_losses()) {
       found.loss.interval.end_ns = std::min(found.loss.interval.end_ns, job.loss.interval.end_ns);
+      found.loss.may_be_merged = job.loss.may_be_merged;
       update.add_loss(std::move(found));
     }
   }

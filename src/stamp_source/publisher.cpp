@@ -49,6 +49,10 @@ class DirectoryPublisher final : public StampPublisher {
     boot_key_ = options.boot_key;
     if (listing) {
       index_ = published_ = std::move(*listing);
+      if (index_.boots.empty() && !index_.gaps.empty() &&
+          index_.gaps[0].begin_ns == stamp_format::kNoTimeNs) {
+        index_.start_ns = index_.gaps[0].end_ns;  // Version 2 does not store it.
+      }
       // Its sync may have failed, and a second one would not write it again.
       CURLEW_RETURN_IF_ERROR(store_.save_listing(index_));
     } else {
@@ -136,6 +140,7 @@ class DirectoryPublisher final : public StampPublisher {
     std::random_device device;
     index_ = published_ = {};
     index_.version.index_id = std::uniform_int_distribution<std::uint64_t>(1)(device);
+    index_.start_ns = start_ns;
     index_.add_gap({stamp_format::kNoTimeNs, start_ns});
     followers_.clear();
     repair_ = {};
@@ -192,9 +197,11 @@ class DirectoryPublisher final : public StampPublisher {
     const WriterPosition position{.watermark_ns =
                                       std::max(index_.watermark_ns, new_writer_watermark_ns_)};
     const auto add_follower = [&](std::uint64_t writer_id) {
+      if (followers_.contains(writer_id)) {
+        return;
+      }
       // A registration is removed only with the writer's position.
-      const bool is_new =
-          !is_reindexing_ && directory_.get_registered_writers().contains(writer_id);
+      const bool is_new = !is_reindexing_ && directory_.has_original_registration(writer_id);
       WriterPosition start = position;
       if (!is_new) {
         start.reindexed_end_ns = index_.watermark_ns != stamp_format::kNoTimeNs
@@ -204,9 +211,7 @@ class DirectoryPublisher final : public StampPublisher {
       followers_.try_emplace(writer_id, writer_id, start);
     };
     for (const auto& [id, file] : directory_.get_files()) {
-      if (!followers_.contains(id.writer_id)) {
-        add_follower(id.writer_id);
-      }
+      add_follower(id.writer_id);
     }
     std::ranges::for_each(directory_.get_registered_writers(), add_follower);
     is_reindexing_ = false;

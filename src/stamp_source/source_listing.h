@@ -82,6 +82,8 @@ struct ListedLoss {
   std::uint64_t begin_offset = 0;
   std::uint64_t end_offset = kUnknownOffset;
   StreamInterval interval;
+  /// An earlier index may have listed the events, so to a merger this is only a gap.
+  bool may_be_merged = false;
 
   auto operator<=>(const ListedLoss&) const = default;
 };

@@ -271,6 +271,14 @@ Result<std::set<std::string>> StampDirectory::list_names() {
   return names;
 }
 
+bool StampDirectory::has_original_registration(std::uint64_t writer_id) const {
+  struct statx status {};
+  ::statx(AT_FDCWD, (path_ / format_registration_name(writer_id)).c_str(), 0,
+          STATX_MTIME | STATX_BTIME, &status);
+  return registered_writers_.contains(writer_id) &&
+         status.stx_mtime.tv_sec >= status.stx_btime.tv_sec;
+}
+
 bool StampDirectory::remove_registration(std::uint64_t writer_id) {
   if (registered_writers_.contains(writer_id)) {
     if ((::unlink((path_ / format_registration_name(writer_id)).c_str()) != 0 && errno != ENOENT) ||

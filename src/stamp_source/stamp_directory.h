@@ -110,6 +110,9 @@ class StampDirectory {
   [[nodiscard]] const std::set<std::uint64_t>& get_registered_writers() const {
     return registered_writers_;
   }
+  /// Returns whether the writer is registered, and not by a file from a backup, which is older than
+  /// its birth.
+  [[nodiscard]] bool has_original_registration(std::uint64_t writer_id) const;
   /// Returns false if the registration remains.
   [[nodiscard]] bool remove_registration(std::uint64_t writer_id);
   /// Returns a message for each file with a stamp file's name whose header cannot be read, and

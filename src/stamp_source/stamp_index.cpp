@@ -117,7 +117,8 @@ void StampIndex::add_late_change(const StreamInterval& interval) {
 
 StreamInterval StampIndex::add_loss(const ListedLoss& loss) {
   const auto extended = std::ranges::find_if(losses, [&loss](const ListedLoss& other) {
-    if (other.file_id != loss.file_id || (other.begin_offset == 0) != (loss.begin_offset == 0)) {
+    if (other.file_id != loss.file_id || other.may_be_merged != loss.may_be_merged ||
+        (other.begin_offset == 0) != (loss.begin_offset == 0)) {
       return false;
     }
     return loss.begin_offset == 0
@@ -134,6 +135,12 @@ StreamInterval StampIndex::add_loss(const ListedLoss& loss) {
   }
   losses.push_back(loss);
   if (losses.size() <= kMaxLossCount) {
+    return loss.interval;
+  }
+  if (const auto merged = std::ranges::find_if(losses, &ListedLoss::may_be_merged);
+      merged != losses.end()) {
+    add_gap(merged->interval);
+    losses.erase(merged);
     return loss.interval;
   }
   // The union adds the least time if the losses are neighbours.
@@ -239,6 +246,7 @@ Result<SourceListing> select_interval(const StampIndex& index, const StreamInter
                     std::ranges::any_of(index.gaps, [&interval](const StreamInterval& gap) {
                       return gap.overlaps(interval);
                     });
+  std::erase_if(listing.losses, [](const ListedLoss& loss) { return loss.may_be_merged; });
   for (const auto& [id, indexed] : index.files) {
     IndexedFile selected;
     for (const IndexEntry& entry : indexed.entries) {

@@ -97,6 +97,8 @@ struct StampIndex {
   std::map<StampFileId, IndexedFile> files;
   std::vector<PublisherRun> runs;  ///< The latest ones, in order.
   std::vector<ListedLoss> losses;
+  /// The index has every event from this time on, unless it says otherwise.
+  std::int64_t start_ns = stamp_format::kNoTimeNs;
   std::vector<HostBoot> boots;  ///< The latest ones, in order.
 
   // These keep their lists sorted and short, by uniting the oldest elements.

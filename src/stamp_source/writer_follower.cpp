@@ -240,9 +240,9 @@ Result<> WriterFollower::record_missing_file(IndexUpdate& update, const FileEvid
                             find_next_file_time(update, position_, get_file_id()));
     ListedLoss loss{get_file_id(), position_.offset, get_loss_end_offset(evidence),
                     find_loss_interval(update, position_, evidence, next_event_ns)};
-    if (position_.reindexed_end_ns != kNoTimeNs && !is_growing &&
-        (!record ||
-         std::min(record->min_time_ns, loss.interval.begin_ns) < position_.reindexed_end_ns)) {
+    loss.may_be_merged = position_.is_reindexed(
+        record ? std::min(record->min_time_ns, loss.interval.begin_ns) : kNoTimeNs);
+    if (loss.may_be_merged && !is_growing) {
       // The mergers may have stored the file before it was deleted.
       const std::int64_t last_ns =
           record ? std::max(record->max_time_ns, record->watermark_ns) : kNoTimeNs;
@@ -288,8 +288,10 @@ void WriterFollower::begin_next_file(const IndexUpdate& update, const FileEviden
 void WriterFollower::record_death(IndexUpdate& update, const FileEvidence& evidence) {
   const WriterRecord record = evidence.record.value_or(WriterRecord{});
   if (has_failed(evidence.record)) {
+    const StreamInterval interval = find_loss_interval(update, position_, evidence, std::nullopt);
     update.add_loss({{.file_id = get_file_id(),
-                      .interval = find_loss_interval(update, position_, evidence, std::nullopt)},
+                      .interval = interval,
+                      .may_be_merged = position_.is_reindexed(interval.begin_ns)},
                      fmt::format("writer {:016x} has failed", writer_id_)});
   }
   std::uint64_t boot_key = record.boot_key;
@@ -305,7 +307,8 @@ void WriterFollower::record_death(IndexUpdate& update, const FileEvidence& evide
   }
   HostBoot& boot = update.index.boots.back();
   const std::int64_t watermark_ns = std::max(position_.file_watermark_ns, record.watermark_ns);
-  if (boot_key != 0 ? boot_key != boot.boot_key : watermark_ns < boot.first_watermark_ns) {
+  if (!position_.is_reindexed(watermark_ns) &&
+      (boot_key != 0 ? boot_key != boot.boot_key : watermark_ns < boot.first_watermark_ns)) {
     boot.unclosed_watermark_ns = std::max(boot.unclosed_watermark_ns, watermark_ns);
   }
   position_.state = State::kDead;

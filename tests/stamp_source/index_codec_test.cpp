@@ -38,7 +38,8 @@ TEST(IndexCodecTest, ReadsVersion2) {
 TEST(IndexCodecTest, ReadsAndWritesVersion3) {
   StampIndex expected = make_example_index("feed.stamps");
   expected.runs = {{300, 1}, {5, 8}};
-  expected.losses = {{{5, 1}, 128, 400, get_second(71)}, {.interval = get_second(2)}};
+  expected.losses = {{{5, 1}, 128, 400, get_second(71), true}, {.interval = get_second(2)}};
+  expected.start_ns = kStartNs;
   expected.boots = {{11, kStartNs}, {12, get_time_ns(40), get_time_ns(30), get_time_ns(70)}};
   const Bytes bytes = read_fixture("stamp_source/fixtures/listing-3");
   EXPECT_EQ(decode_stamp_index(bytes).value(), expected);

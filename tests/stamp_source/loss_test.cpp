@@ -294,6 +294,44 @@ TEST_F(LossTest, WriterThatWasSeenToEndBeforeARebootIsNotUnclosed) {
   EXPECT_EQ(list_interval({}).boots.at(1).unclosed_watermark_ns, stamp_format::kNoTimeNs);
 }
 
+TEST_F(LossTest, WhatAReindexedWriterLacksIsAGapWithoutALoss) {
+  {
+    ManualWriter writer(get_path("feed.stamps"));
+    write_seconds(writer, 0, 2);
+    writer.set_current_time(get_time_ns(3.1));
+    writer.write_block({.totals = {.refused_event_count = 5}});
+    write_seconds(writer, 3, 9);
+  }
+  copy(get_path("feed.stamps"), archive_.get_path());
+  resize_file(get_path("feed.stamps"), file_size(get_path("feed.stamps")) - 120);
+  remove_all(get_path("curlew-index"));
+  reboot_host();
+  EXPECT_THAT(find_incomplete_seconds(), ElementsAre(2, 3, 4, 9, 10));
+  const SourceListing listing = list_interval({kStartNs, get_time_ns(20)});
+  EXPECT_THAT(listing.losses, IsEmpty());
+  EXPECT_EQ(listing.boots.at(0).unclosed_watermark_ns, stamp_format::kNoTimeNs);
+  rename(archive_.get_path() / "feed.stamps", get_path("feed.stamps"));
+  EXPECT_THAT(find_incomplete_seconds(), ElementsAre(2, 3, 4));
+}
+
+TEST_F(LossTest, RegistrationFromABackupGivesNoLoss) {
+  write_series(3);
+  publish(get_time_ns(9));
+  copy(get_path(), archive_.get_path(), std::filesystem::copy_options::recursive);
+  for (int number = 0; number < 3; ++number) {
+    remove(get_file_path(number));
+  }
+  publish(get_time_ns(9));
+  for (const auto& entry : std::filesystem::directory_iterator(archive_.get_path())) {
+    if (const std::string name = entry.path().filename(); name.starts_with(kRegistrationPrefix)) {
+      last_write_time(entry.path(), entry.last_write_time() - std::chrono::hours{1});
+      rename(entry.path(), get_path(name));
+    }
+  }
+  EXPECT_THAT(find_incomplete_seconds(), ElementsAre(0, 1, 2));
+  EXPECT_THAT(list_interval({kStartNs, get_time_ns(20)}).losses, IsEmpty());
+}
+
 TEST_F(LossTest, ManyLossesAreUnitedAndStayLosses) {
   constexpr int kFileCount = 2 * kMaxLossCount;
   write_series(kFileCount);
