@@ -96,7 +96,8 @@ void visit_fields(MaybeConst<IndexPosition> auto& position, auto& visitor) {
 
 void visit_fields(MaybeConst<SourceRecord> auto& record, auto& visitor) {
   visitor(record.name, record.edit_number, record.line_lifetime, record.lifetimes,
-          record.is_retired, record.first_covered_ns, record.overruns, record.rollbacks);
+          record.is_retired, record.first_covered_ns, record.overruns, record.rollbacks,
+          record.indexes);
 }
 
 void visit_fields(MaybeConst<StreamSettings> auto& settings, auto& visitor) {
@@ -112,7 +113,8 @@ void visit_fields(MaybeConst<StreamSettings> auto& settings, auto& visitor) {
     }
   } else {
     visitor(settings.table.records, settings.table.accepted_reboot_end_ns, settings.merger_count,
-            settings.copy_count, settings.unconfirmed_end_slice, settings.is_refilling);
+            settings.copy_count, settings.unconfirmed_end_slice, settings.is_refilling,
+            settings.from_ns);
   }
 }
 

@@ -11,7 +11,10 @@ Result<SettingsTracker> SettingsTracker::start_run(const MergerStart& start,
   std::optional<std::vector<StreamSource>> previous_lines;
   if (const std::optional<StreamSettings>& stored = start.stored) {
     CURLEW_RETURN_IF_ERROR(check_settings_change(*stored, settings));
-    settings.first_slice = std::min(settings.first_slice, stored->first_slice);
+    // An unchanged --from must not bring back the slices that have expired.
+    settings.first_slice = settings.from_ns == stored->from_ns
+                               ? stored->first_slice
+                               : std::min(settings.first_slice, stored->first_slice);
     settings.table.join_table(stored->table);
     settings.unconfirmed_end_slice = std::min(stored->unconfirmed_end_slice, start.current_slice);
     settings.is_refilling = stored->is_refilling;
@@ -50,11 +53,13 @@ void SettingsTracker::observe_peer(std::size_t merger_index, const StreamSetting
 
 void SettingsTracker::observe_outcome(const SliceJob& job, const SliceOutcome& outcome) {
   const std::uint64_t previous_count = change_count_;
-  for (const std::string& name : outcome.newly_covered_names) {
-    change_count_ += settings_.table.find_record(name)->add_coverage(job.interval) ? 1 : 0;
+  for (const auto& [name, index_id] : outcome.new_coverage) {
+    change_count_ +=
+        settings_.table.find_record(name)->add_coverage(index_id, job.interval) ? 1 : 0;
   }
-  // The jobs need the coverage only to stop reporting it, and a copy of the table is not cheap.
-  if (!outcome.newly_covered_names.empty() && change_count_ == previous_count) {
+  // A copy of the table is not cheap, so a sweep to earlier slices makes none. The next run has
+  // them.
+  if (!outcome.new_coverage.empty() && change_count_ == previous_count) {
     has_new_table_ = true;
   }
   for (const std::string& name : outcome.overrun_names) {

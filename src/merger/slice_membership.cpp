@@ -116,13 +116,18 @@ std::vector<std::size_t> select_members(const SliceJob& job, std::span<const Str
 bool is_own_time(const SliceJob& job, const StreamSource& line, const MergedSource& source,
                  const SourceListing& listing) {
   const SourceRecord& record = *job.table->find_record(line.name);
-  // Without a `to` in between, only its index tells a replacement from a corrected `from`.
-  if (listing.has_replaced_index && source.membership.role == SourceRole::kExpected &&
-      job.interval.end_ns <= line.lifetime.begin_ns) {
-    return false;
-  }
-  return record.is_host_after(
-      line, std::max(source.previous_end_ns, record.get_previous_end_ns(job.interval)));
+  const auto had_index = [&](std::int64_t time_ns) {
+    return record.had_index(listing.version.index_id, time_ns);
+  };
+  const auto [begin_ns, end_ns] = job.interval;
+  // Without a `to` in between, only the index tells a corrected `from` from a replacement.
+  const bool may_be_replacement = source.membership.role == SourceRole::kExpected &&
+                                  end_ns <= line.lifetime.begin_ns &&
+                                  !had_index(line.lifetime.begin_ns - (end_ns - begin_ns));
+  return had_index(begin_ns) ||
+         (!may_be_replacement &&
+          record.is_host_after(
+              line, std::max(source.previous_end_ns, record.get_previous_end_ns(job.interval))));
 }
 
 void settle_members(const SliceJob& job, std::span<const StreamSource> lines,
@@ -151,10 +156,9 @@ void settle_members(const SliceJob& job, std::span<const StreamSource> lines,
         outcome.overrun_names.push_back(source.name);
       }
     }
-    if (job.interval.begin_ns < record->first_covered_ns &&
-        record->lifetimes.back().overlaps(job.interval) &&
-        source.coverage == SourceState::kComplete && source.version.index_id != 0) {
-      outcome.newly_covered_names.push_back(source.name);
+    if (source.coverage == SourceState::kComplete && source.version.index_id != 0 &&
+        record->is_new_coverage(source.first_proof.index_id, job.interval)) {
+      outcome.new_coverage.emplace_back(source.name, source.first_proof.index_id);
     }
   }
 }

@@ -77,7 +77,8 @@ std::int64_t SliceScheduler::examine_watermarks(std::int64_t now_ns) {
   for (const SourceProgress& source : sources_) {
     if (source.listing && source.listing->watermark_ns > 0) {
       max_watermark_ns = std::clamp(source.listing->watermark_ns, max_watermark_ns, kStreamLimit);
-      if (source.is_reachable && options_.retention_ns != kStreamLimit) {
+      // The server of a removed host may keep serving its last listing.
+      if (source.is_reachable && source.end_ns > now_ns && options_.retention_ns != kStreamLimit) {
         watermarks_ns.push_back(source.listing->watermark_ns);
       }
     }

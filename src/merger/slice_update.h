@@ -60,7 +60,7 @@ struct SliceOutcome {
   bool lacks_unlisted_source = false;
   std::vector<SourceOutcome> sources;
   // The sources for SourceRecord::add_coverage() and SourceRecord::add_overrun().
-  std::vector<std::string> newly_covered_names;
+  std::vector<std::pair<std::string, std::uint64_t>> new_coverage;  ///< With the index.
   std::vector<std::string> overrun_names;
   std::vector<std::string> warnings;
 };

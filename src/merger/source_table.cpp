@@ -9,6 +9,7 @@ namespace {
 
 /// Beyond this, the two closest overruns are united.
 constexpr std::size_t kMaxOverrunCount = 64;
+constexpr std::size_t kMaxIndexCount = 16;
 
 /// Adjacent intervals stay separate, because they may belong to two hosts.
 void add_lifetimes(std::vector<StreamInterval>& intervals, std::span<const StreamInterval> added) {
@@ -22,6 +23,19 @@ void add_lifetimes(std::vector<StreamInterval>& intervals, std::span<const Strea
       intervals.push_back(interval);
     }
   }
+}
+
+void add_indexes(std::vector<IndexPosition>& indexes, std::span<const IndexPosition> added) {
+  std::vector<IndexPosition> sorted = std::exchange(indexes, {});
+  sorted.insert(sorted.end(), added.begin(), added.end());
+  std::ranges::sort(sorted);
+  for (const IndexPosition& index : sorted) {
+    if (std::ranges::count(indexes, index.index_id, &IndexPosition::index_id) == 0) {
+      indexes.push_back(index);
+    }
+  }
+  indexes.erase(indexes.begin(),
+                indexes.end() - std::min<std::ptrdiff_t>(std::ssize(indexes), kMaxIndexCount));
 }
 
 bool overlaps_any(std::span<const StreamInterval> intervals, const StreamInterval& slice) {
@@ -49,6 +63,8 @@ bool join_record(SourceRecord& record, const SourceRecord& other) {
   }
   record.overruns = previous.overruns;
   add_lifetimes(record.overruns, other.overruns);
+  record.indexes = previous.indexes;
+  add_indexes(record.indexes, other.indexes);
   record.rollbacks = previous.rollbacks;
   for (const IndexPosition& rollback : other.rollbacks) {
     record.add_rollback(rollback);
@@ -157,12 +173,29 @@ bool SourceRecord::is_after_lifetime(const StreamInterval& slice) const {
   return slice.begin_ns >= lifetimes.front().end_ns && !overlaps_any(lifetimes, slice);
 }
 
-bool SourceRecord::add_coverage(const StreamInterval& slice) {
-  const std::int64_t begin_ns = std::max(slice.begin_ns, lifetimes.back().begin_ns);
-  if (begin_ns >= first_covered_ns || !lifetimes.back().overlaps(slice)) {
+bool SourceRecord::had_index(std::uint64_t index_id, std::int64_t time_ns) const {
+  return std::ranges::any_of(indexes, [&](const IndexPosition& index) {
+    return index.index_id == index_id && index.watermark_ns <= time_ns;
+  });
+}
+
+bool SourceRecord::is_new_coverage(std::uint64_t index_id, const StreamInterval& slice) const {
+  const bool is_evicted =
+      indexes.size() >= kMaxIndexCount && slice.begin_ns <= indexes[0].watermark_ns;
+  return lifetimes.back().overlaps(slice) &&
+         (std::max(slice.begin_ns, lifetimes.back().begin_ns) < first_covered_ns ||
+          (index_id != 0 && !is_evicted && !had_index(index_id, slice.begin_ns)));
+}
+
+bool SourceRecord::add_coverage(std::uint64_t index_id, const StreamInterval& slice) {
+  if (!is_new_coverage(index_id, slice)) {
     return false;
   }
-  first_covered_ns = begin_ns;
+  first_covered_ns =
+      std::min(first_covered_ns, std::max(slice.begin_ns, lifetimes.back().begin_ns));
+  if (index_id != 0) {
+    add_indexes(indexes, std::array{IndexPosition{slice.begin_ns, index_id}});
+  }
   return true;
 }
 

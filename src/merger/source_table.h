@@ -43,6 +43,9 @@ struct SourceRecord {
   std::vector<StreamInterval> overruns;
   /// As from RollbackDetector::get_rollback(), and sorted by index. They outlast every edit.
   std::vector<IndexPosition> rollbacks;
+  /// The latest indexes, each with the start of the first slice that it has completed. They outlast
+  /// every edit, and are sorted by time.
+  std::vector<IndexPosition> indexes;
 
   [[nodiscard]] SourceRole get_role(const StreamInterval& slice) const;
   /// Returns whether the location of `line` may speak for the source in `slice`. That of an
@@ -55,8 +58,13 @@ struct SourceRecord {
   /// Returns whether `slice` follows the end of a lifetime, and is in no other.
   [[nodiscard]] bool is_after_lifetime(const StreamInterval& slice) const;
 
-  /// Records that the source has listed `slice` without a gap. Returns whether that was unknown.
-  bool add_coverage(const StreamInterval& slice);
+  /// Returns whether the index is known to have belonged to this name by `time_ns`.
+  [[nodiscard]] bool had_index(std::uint64_t index_id, std::int64_t time_ns) const;
+  /// Returns whether add_coverage() would change the record.
+  [[nodiscard]] bool is_new_coverage(std::uint64_t index_id, const StreamInterval& slice) const;
+
+  /// Records that the index has listed `slice` without a gap. Returns whether that was unknown.
+  bool add_coverage(std::uint64_t index_id, const StreamInterval& slice);
   /// Records events in `slice`, which is_after_lifetime(). Returns whether that was unknown.
   bool add_overrun(const StreamInterval& slice);
   /// Returns whether `rollback` was unknown.

@@ -40,6 +40,7 @@ struct StreamSettings {
   /// The slices before it wait for a peer's table. It is 0 once there is one.
   std::int64_t unconfirmed_end_slice = 0;
   bool is_refilling = false;  ///< As in MergerStatus.
+  std::int64_t from_ns = 0;   ///< The --from of the last start, or 0.
 
   bool operator==(const StreamSettings&) const = default;
 };

@@ -88,7 +88,8 @@ Result<FoundStream> find_stream(const MergerOptions& options, const SliceStore& 
       .sources = options.sources,
       .table = {.accepted_reboot_end_ns = options.accepted_reboot_end_ns},
       .merger_count = static_cast<std::uint32_t>(options.merger_locations.size()),
-      .copy_count = options.copy_count};
+      .copy_count = options.copy_count,
+      .from_ns = options.from_ns.value_or(0)};
   if (own) {
     CURLEW_RETURN_IF_ERROR(check_settings_change(*own, settings));
     settings.first_slice = own->first_slice;

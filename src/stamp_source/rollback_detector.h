@@ -70,7 +70,6 @@ class RollbackDetector {
   /// with a higher watermark proves nothing, even if another merger has accepted it.
   [[nodiscard]] const std::optional<IndexPosition>& get_rollback() const { return rollback_; }
 
-  [[nodiscard]] bool has_rejected_index() const { return !rejected_index_ids_.empty(); }
   /// Returns whether a listing of the index has been observed, and the index is not rejected.
   [[nodiscard]] bool follows_index(std::uint64_t index_id) const;
 

@@ -31,7 +31,7 @@ struct SourceClient::ListingCall {
   std::shared_ptr<const Snapshot> snapshot;
   StampIndex index;
   std::vector<std::int64_t> unread_pages;
-  ListingContext context;
+  std::vector<StreamInterval> unproved_gaps;
 };
 
 struct SourceClient::RangeCall {
@@ -86,12 +86,12 @@ void SourceClient::decode_listing(const std::shared_ptr<ListingCall>& call) {
     call->callback(name_error(kListingName, index.error()));
     return;
   }
-  auto context = observer_.check_listing(source_index_, *index, call->snapshot->request_time);
-  if (!context) {
-    call->callback(tl::unexpected(context.error()));
+  auto gaps = observer_.check_listing(source_index_, *index, call->snapshot->request_time);
+  if (!gaps) {
+    call->callback(tl::unexpected(gaps.error()));
     return;
   }
-  call->context = std::move(*context);
+  call->unproved_gaps = std::move(*gaps);
   call->index = std::move(*index);
   call->unread_pages = call->index.find_pages(call->interval, kMaxPageCountPerInterval + 1);
   if (call->unread_pages.size() > kMaxPageCountPerInterval) {
@@ -106,8 +106,7 @@ void SourceClient::read_next_page(const std::shared_ptr<ListingCall>& call) {
     cache_snapshot(call->snapshot, call->index.watermark_ns);
     Result<SourceListing> listing = select_interval(call->index, call->interval);
     if (listing) {
-      listing->unproved_gaps = std::move(call->context.unproved_gaps);
-      listing->has_replaced_index = call->context.has_replaced_index;
+      listing->unproved_gaps = std::move(call->unproved_gaps);
     }
     call->callback(std::move(listing));
     return;

@@ -128,7 +128,6 @@ struct SourceListing {
   std::vector<HostBoot> boots;  ///< The latest ones, in order.
   /// For all times: where the host may have been rolled back, according to RollbackDetector.
   std::vector<StreamInterval> unproved_gaps;
-  bool has_replaced_index = false;  ///< A merger has observed another index under this name.
 
   [[nodiscard]] bool is_complete(const StreamInterval& interval) const {
     return watermark_ns >= interval.end_ns && !has_gap;

@@ -11,9 +11,9 @@ void SourceObserver::register_index(std::size_t source_index, std::uint64_t inde
   }
 }
 
-Result<ListingContext> SourceObserver::check_listing(std::size_t source_index,
-                                                     const StampIndex& listing,
-                                                     SteadyTime request_time) {
+Result<std::vector<StreamInterval>> SourceObserver::check_listing(std::size_t source_index,
+                                                                  const StampIndex& listing,
+                                                                  SteadyTime request_time) {
   const std::uint64_t index_id = listing.version.index_id;
   const std::scoped_lock lock(mutex_);
   Source& source = sources_[source_index];
@@ -32,8 +32,7 @@ Result<ListingContext> SourceObserver::check_listing(std::size_t source_index,
   CURLEW_RETURN_IF_ERROR(
       source.detector.check_listing(listing, request_time, std::chrono::steady_clock::now()));
   register_index(source_index, index_id);
-  return ListingContext{source.detector.list_unproved_gaps(listing, poll_interval_ns_),
-                        source.detector.has_rejected_index()};
+  return source.detector.list_unproved_gaps(listing, poll_interval_ns_);
 }
 
 void SourceObserver::add_observations(std::size_t source_index,

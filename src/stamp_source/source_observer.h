@@ -12,12 +12,6 @@
 
 namespace curlew {
 
-/// What the observations add to a listing. SourceListing describes the members.
-struct ListingContext {
-  std::vector<StreamInterval> unproved_gaps;
-  bool has_replaced_index = false;
-};
-
 /// Checks the listings of all sources. Thread-safe.
 class SourceObserver {
  public:
@@ -27,10 +21,10 @@ class SourceObserver {
                  std::int64_t poll_interval_ns)
       : names_(std::move(names)), poll_interval_ns_(poll_interval_ns), sources_(source_count) {}
 
-  /// Records `listing`, or fails as RollbackDetector does.
-  [[nodiscard]] Result<ListingContext> check_listing(std::size_t source_index,
-                                                     const StampIndex& listing,
-                                                     SteadyTime request_time);
+  /// Records `listing` and returns its unproved gaps, or fails as RollbackDetector does.
+  [[nodiscard]] Result<std::vector<StreamInterval>> check_listing(std::size_t source_index,
+                                                                  const StampIndex& listing,
+                                                                  SteadyTime request_time);
 
   void add_observations(std::size_t source_index, const SourceObservations& observations);
   [[nodiscard]] SourceObservations get_observations(std::size_t source_index);

@@ -62,7 +62,7 @@ TEST(SourceTableTest, LaterFromAddsALifetimeAndOtherChangesCorrectTheLastOne) {
 TEST(SourceTableTest, ReplacementWithoutAToKeepsTheTimeOfTheEarlierHost) {
   TableEditor merger;
   ASSERT_TRUE(merger.start_with(0, kOpenEnd));
-  EXPECT_TRUE(merger.get_record().add_coverage({10, 11}));
+  EXPECT_TRUE(merger.get_record().add_coverage(7, {10, 11}));
   ASSERT_TRUE(merger.start_with(30, kOpenEnd));
   EXPECT_THAT(merger.get_record().lifetimes, ElementsAre(StreamInterval{10, kOpenEnd}));
 }
@@ -124,6 +124,14 @@ TEST(SourceTableTest, SliceBetweenTwoOverrunsIsNotExpected) {
   }
   EXPECT_EQ(record.get_role({6'000'000'000, 7'000'000'000}), SourceRole::kExcluded);
   EXPECT_EQ(record.overruns.size(), 2U);
+}
+
+TEST(SettingsTrackerTest, OnlyAChangedFromLowersTheStoredFirstSlice) {
+  const StreamSettings stored{.first_slice = 50, .from_ns = 10};
+  for (const auto& [from_ns, expected_slice] : {std::pair{10, 50}, {9, 9}}) {
+    const MergerStart start{{.first_slice = from_ns, .from_ns = from_ns}, stored};
+    EXPECT_EQ(SettingsTracker::start_run(start, {})->get_settings().first_slice, expected_slice);
+  }
 }
 
 TEST(SettingsTrackerTest, NewMergerWithholdsOnlyTheSlicesBeforeItsNewPeersStart) {

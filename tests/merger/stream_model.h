@@ -38,6 +38,8 @@ struct Source {
   std::int64_t index_start_ns = 0;
   std::int64_t declared_end_ns = kStreamLimit;  ///< The `to` of its line.
   bool is_destroyed = false;
+  bool is_reindexed = false;
+  bool has_corrected_from = false;
   std::vector<File> files{1};
   SourceListing listing{.version = {.index_id = 1}, .watermark_ns = kStartNs};
   std::int64_t lag_ns = 0;  ///< Of its watermark.

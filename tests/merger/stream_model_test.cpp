@@ -71,12 +71,12 @@ class MembershipWorld final : public World {
     Source& source = add_source(name);
     source.listing.version.index_id = 1000 * source.writer_id;
     const bool is_replacement = std::ranges::count(sources_, name, &Source::name) > 1;
-    source.listing.has_replaced_index = is_replacement;
     // A standby machine has an old index.
     source.index_start_ns = is_replacement && draw_fault(2) ? 0 : now_ns_;
     source.lifetime.begin_ns = now_ns_ + 2 * kGrid.length_ns;
     // A new name may first get a `from` that precedes its index.
     const bool is_early = !is_replacement && draw_fault(2);
+    source.has_corrected_from = is_early;
     lines.push_back({name, std::to_string(sources_.size() - 1), source.lifetime});
     std::ranges::sort(lines, {}, &StreamSource::name);
     if (is_early) {

@@ -115,7 +115,10 @@ class GroundTruth {
         ASSERT_TRUE(disk.manifests.contains(slice)) << "slice " << slice << ", rank " << rank;
         const SliceManifest& manifest = disk.manifests.at(slice);
         bool has_loss = std::ranges::any_of(sources_, [&](const Source& source) {
-          return source.is_destroyed && interval.overlaps(get_unproved_time(source));
+          // A new index after a corrected `from` looks like a replacement.
+          return (source.is_destroyed && interval.overlaps(get_unproved_time(source))) ||
+                 (source.is_reindexed && source.has_corrected_from &&
+                  interval.overlaps({source.index_start_ns, source.lifetime.begin_ns}));
         });
         Events expected;
         visit_events(

@@ -298,6 +298,7 @@ class World : protected GroundTruth {
       case 9:
         source.listing.version = {.index_id = source.listing.version.index_id + 1};
         source.listing.late_changes.clear();
+        source.is_reindexed = true;
         return;
       case 10:
       case 11:

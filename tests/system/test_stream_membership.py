@@ -108,6 +108,22 @@ def test_replacement_with_an_old_index_completes_no_slice_of_the_lost_host(
     stream.wait_for_states(["gap"] * gap_count + COMPLETE[gap_count:])
 
 
+def test_host_that_returns_with_its_index_completes_its_earlier_lifetime(
+    stream: DirectoryStream,
+) -> None:
+    stream.start_publishers()
+    stream.start_mergers()
+    stream.wait_for_states(COMPLETE)
+    stream.kill_process("b")
+    lost_ns = (time.time_ns() // SECOND_NS + 1) * SECOND_NS
+    options = [*stream.merger_options, "--from", lost_ns, "--to", lost_ns + SECOND_NS]
+    assert "lacks b" in stream.run_command("follow", *options, "--sealed").stderr
+    restart_mergers(stream, f"a a\nb b to={lost_ns + SECOND_NS}\n")
+    restart_mergers(stream, f"a a\nb b from={time.time_ns() + 5 * SECOND_NS}\n")
+    stream.start_publishers("b")
+    assert stream.run_command("follow", *options).returncode == 0
+
+
 def test_recomputed_slice_of_a_removed_host_has_a_gap(stream: DirectoryStream) -> None:
     write_each_slice(stream, "b/feed.stamps", 2)
     stream.start_publishers()
