@@ -2,20 +2,20 @@
 
 **Invariant.** A verdict of "complete" or "intact" needs every member of the set, and no command writes before the evidence against a store or the set is refused or stored.
 
-A set is identified by the record of its stores' names, which every member keeps. Two stores are related if one has recorded the other's name, or both
-have the same record. A store that is related to no member cannot make up the count. Only `deliver` to the whole new set lets it join.
+- A set is identified by the record of its stores' names. A member has that record, or a name in it: the first lets a set move, and the second lets a store return empty.
+- Only `deliver` to the whole new set lets another store replace a member. That starts a generation, and only the latest one counts.
+- Members record each other's random identifiers. A store has lost its data if its name has had an identifier that it does not know. It learns its predecessor's
+  only from a repair that has read every member.
+- If a majority has lost its data, every command first writes that to the stores. Only the operator clears it.
 
 | Rejected | Because |
 | --- | --- |
-| A random identifier of the set | An emptied member has lost it, so names are needed anyway. It would also need a format version, and agreement among shards that create the stores at once. |
+| One random identifier for the set | An emptied member has lost it, so names are needed anyway. Shards that create the stores at once would have to agree on it. |
 | Letting any filled store join | A backup has the contents of a replacement, only older. |
-| A "not yet filled" flag from each store's creation | Growing one store to three, or a crash while the flags are cleared, gives the state of a lost majority. |
+| Emptiness as the evidence of a loss (built first) | A writer erases it, and a store that was added while down is empty too. It remains for sets that only 0.6.0 has written. |
+| Ending the doubt at any delivery (built first) | An unrelated outbox ended it. |
 
-If a majority of a recorded set is empty, every command first writes that to the remaining stores, and then to the empty ones. A delivery without errors clears it.
+**Cost.** A run on several stores opens them once more before it starts, which takes a second if one is silent. The records are further rows of an existing table,
+so the format's version stays.
 
-**Cost.** A run on several stores opens them once more before it starts, which takes a second if one is silent.
-
-**Not covered.** Both lose more than promise 5 tolerates, or need a replaced store to be named again.
-
-- A bench that is running while a majority is emptied creates their tables again before any check.
-- A store that was replaced still counts as a member if it is named instead of its replacement.
+**Not covered.** A majority that returns with old disks keeps its identifiers. If the survivor lacks the lost batches too, the stores equal those of an earlier time.

@@ -23,7 +23,7 @@ class OutboxDelivery {
       report_error(store.error());
       return {};
     }
-    count_replica(*store);
+    count_replica(source, *store);
     has_node_archive_ = has_node_archive_ || store->is_node_archive();
     has_server_ = has_server_ || (source.is_remote() && !store->is_empty());
     std::optional<BatchKey> refused_header;
@@ -53,13 +53,19 @@ class OutboxDelivery {
 
   DeliveryReport finish_delivery() {
     sender_.reset();
-    if (replica_ids_.size() < replicated_stores_.store_count) {
+    std::vector<MemberRecords> records;
+    for (const auto& [store_id, replica] : replicas_) {
+      records.push_back({&replica.first, &replica.second, store_id});
+    }
+    if (const std::optional<IncompleteSet> set = find_incomplete_set(records)) {
       report_error(make_input_error(
                        "the sources may lack batches, because they are {} of the {} stores of a "
                        "run: {}",
-                       replica_ids_.size(), replicated_stores_.store_count,
-                       replicated_stores_.store_names)
+                       set->member_count, set->stores.store_count, set->stores.store_names)
                        .value());
+    } else if (has_lost_majority(records)) {
+      report_error({ErrorKind::kBadInput,
+                    "the sources may lack batches, because a majority of them were empty"});
     }
     if (has_node_archive_ && !has_server_) {
       report_error({ErrorKind::kBadInput,
@@ -71,11 +77,8 @@ class OutboxDelivery {
       report_error(gap);
     }
     if (targets_.size() > 1) {
-      if (auto stores = StoreSet::open_stores(
-              targets_, {.waits_for_every_store = false, .admits_filled_stores = true})) {
+      if (auto stores = StoreSet::open_stores(targets_, {.waits_for_every_store = false})) {
         stores->repair_stores();
-        stores->confirm_membership(/*ends_doubt=*/report_.error_count == 0 &&
-                                   report_.batch_count > 0);
       }
     }
     return report_;
@@ -90,7 +93,7 @@ class OutboxDelivery {
   }
 
   /// A run that was committed to several stores is whole only in their union.
-  void count_replica(ResultStore& store) {
+  void count_replica(const StoreLocation& source, ResultStore& store) {
     const Result<StoreMembership> membership = store.read_membership();
     if (!membership) {
       report_error(membership.error());
@@ -101,9 +104,10 @@ class OutboxDelivery {
           {ErrorKind::kBadInput,
            store.get_name() + " may lack batches, because a majority of its set were empty"});
     }
-    if (const RunStores stores = membership->get_largest_set(); stores.store_count > 1) {
-      replica_ids_.insert(store.get_store_id());
-      replicated_stores_ = std::max(replicated_stores_, stores);
+    // A member of the targets' set is compared with the others by their repair.
+    const bool is_target = targets_.size() > 1 && has_store(describe_stores(targets_), source);
+    if (!membership->store_sets.empty() && !is_target) {
+      replicas_.emplace(store.get_store_id(), std::pair(source, *membership));
     }
   }
 
@@ -174,8 +178,7 @@ class OutboxDelivery {
   const StoreLocations& targets_;
   Duration timeout_;
   std::optional<BatchSender> sender_;
-  std::set<std::string> replica_ids_;
-  RunStores replicated_stores_;
+  std::map<std::string, std::pair<StoreLocation, StoreMembership>> replicas_;  ///< By identifier.
   std::set<BatchKey> listed_keys_;
   bool has_node_archive_ = false;
   bool has_server_ = false;

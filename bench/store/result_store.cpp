@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "bench/store/node_archive.h"
+#include "common/checksum.h"
 #include "common/text.h"
 
 namespace curlew {
@@ -38,6 +39,17 @@ SqlStatement make_insert_statement(const Batch& batch, std::uint32_t copy_index)
 SqlStatement make_membership_statement(const std::string& run_id, const RunStores& stores) {
   return {"INSERT INTO curlew_run_stores VALUES ($1, $2, $3) ON CONFLICT DO NOTHING",
           {run_id, static_cast<std::int64_t>(stores.store_count), stores.store_names}};
+}
+
+/// No run's identifier starts with `kind`, or contains a colon.
+SqlStatement make_record_statement(char kind, const std::string& value, const RunStores& stores) {
+  return make_membership_statement(
+      fmt::format("{}{}:{}", kind, value, compute_crc32(view_as_bytes(stores.store_names))),
+      stores);
+}
+
+SqlStatement make_id_statement(const NamedStoreId& known) {
+  return make_record_statement('=', known.store_id, {0, known.name});
 }
 
 /// Returns 0 for a damaged column, which then fails the checksum.
@@ -75,30 +87,11 @@ std::vector<BatchReference> parse_references(const std::vector<SqlRow>& rows) {
   return references;
 }
 
-StoreLocation make_absolute(const StoreLocation& location) {
-  std::error_code error;
-  const std::filesystem::path path = std::filesystem::absolute(location.get_name(), error);
-  return location.is_remote() || error ? location : StoreLocation(path.lexically_normal());
-}
-
 }  // namespace
-
-RunStores describe_stores(const StoreLocations& locations) {
-  StoreLocations absolute_locations;
-  std::ranges::transform(locations, std::back_inserter(absolute_locations), make_absolute);
-  return {locations.size(), join_names(absolute_locations)};
-}
-
-bool has_store(const RunStores& stores, const StoreLocation& location) {
-  const auto has_name = [&stores](const std::string& name) {
-    return (", " + stores.store_names + ", ").find(", " + name + ", ") != std::string::npos;
-  };
-  // An earlier run has recorded each path as it was given.
-  return has_name(make_absolute(location).get_name()) || has_name(location.get_name());
-}
 
 ResultStore::ResultStore(const StoreLocation& location)
     : name_(location.get_name()),
+      absolute_name_(get_absolute_name(location)),
       dialect_(location.is_remote() ? SqlDialect::kPostgresql : SqlDialect::kSqlite) {}
 
 Result<ResultStore> ResultStore::open_store(const StoreLocation& location, StoreAccess access,
@@ -154,6 +147,10 @@ Result<> ResultStore::commit_batches(std::span<const Batch> batches, const RunSt
       statements.push_back(make_membership_statement(batch.key.run_id, stores));
     }
   }
+  if (!statements.empty()) {
+    statements.push_back(make_id_statement({absolute_name_, store_id_}));
+  }
+  const std::size_t record_count = statements.size();
   for (const Batch& batch : batches) {
     statements.push_back(make_insert_statement(batch, 0));
   }
@@ -161,7 +158,7 @@ Result<> ResultStore::commit_batches(std::span<const Batch> batches, const RunSt
   if (!results) {
     return tl::unexpected(add_name_to_error(results.error()));
   }
-  for (std::size_t index = run_ids.size(); const Batch& batch : batches) {
+  for (std::size_t index = record_count; const Batch& batch : batches) {
     if (results->at(index++).empty()) {
       CURLEW_RETURN_IF_ERROR(commit_another_copy(batch));
     }
@@ -361,7 +358,8 @@ Result<StoreMembership> ResultStore::read_membership() {
   }
   CURLEW_ASSIGN_OR_RETURN(
       const std::vector<SqlRow> rows,
-      run_query("SELECT DISTINCT store_count, store_names FROM curlew_run_stores"));
+      run_query("SELECT DISTINCT store_count, store_names, CASE WHEN substr(run_id, 1, 1) IN"
+                " (':', '=') THEN run_id ELSE '' END FROM curlew_run_stores"));
   for (const SqlRow& row : rows) {
     // The row has no checksum, and a repair would copy a damaged count to intact stores.
     const RunStores stores{parse_column(row[0]), row[1]};
@@ -369,20 +367,38 @@ Result<StoreMembership> ResultStore::read_membership() {
       return make_input_error("{}: curlew_run_stores is damaged: store_count is {} for \"{}\"",
                               name_, stores.store_count, stores.store_names);
     }
-    if (stores == RunStores{}) {
+    const std::string value = row[2].empty() ? "" : row[2].substr(1, row[2].rfind(':') - 1);
+    if (row[2].starts_with('=')) {
+      membership.store_ids.insert({stores.store_names, value});
+    } else if (stores == RunStores{}) {
       membership.may_lack_batches = true;
     } else {
-      membership.store_sets.insert(stores);
+      membership.add_records({.store_sets = {{stores, parse_column(value)}}});
     }
   }
   return membership;
 }
 
-Result<> ResultStore::commit_membership(const RunStores& stores, bool may_lack_batches) {
-  const std::array statements{
-      make_membership_statement(":" + generate_random_id(), stores),
-      may_lack_batches ? make_membership_statement("", {})
-                       : SqlStatement{"DELETE FROM curlew_run_stores WHERE run_id = ''"}};
+Result<> ResultStore::commit_membership(const StoreMembership& membership) {
+  std::vector<SqlStatement> statements;
+  for (const auto& [stores, generation] : membership.store_sets) {
+    statements.push_back(make_record_statement(':', std::to_string(generation), stores));
+  }
+  std::set<NamedStoreId> store_ids = membership.store_ids;
+  store_ids.insert({absolute_name_, store_id_});
+  std::ranges::transform(store_ids, std::back_inserter(statements), make_id_statement);
+  if (membership.may_lack_batches) {
+    statements.push_back(make_membership_statement("", {}));
+  }
+  return commit_statements(statements);
+}
+
+Result<> ResultStore::clear_possible_loss() {
+  return commit_statements(
+      std::array{SqlStatement{"DELETE FROM curlew_run_stores WHERE run_id = ''"}});
+}
+
+Result<> ResultStore::commit_statements(std::span<const SqlStatement> statements) {
   return connection_->commit_transaction(statements)
       .map([](const auto&) {})
       .map_error(std::bind_front(&ResultStore::add_name_to_error, this));

@@ -12,6 +12,7 @@
 
 #include "bench/store/batch.h"
 #include "bench/store/store_location.h"
+#include "bench/store/store_membership.h"
 #include "bench/store/store_schema.h"
 
 namespace curlew {
@@ -29,31 +30,6 @@ struct SequenceRange {
   std::uint64_t batch_count = 0;
   std::uint64_t end_sequence = 0;
 };
-
-/// The stores that a command has committed a run to.
-struct RunStores {
-  std::size_t store_count = 0;
-  std::string store_names;
-
-  auto operator<=>(const RunStores&) const = default;
-};
-
-/// What a store has recorded about the sets that it is a member of.
-struct StoreMembership {
-  std::set<RunStores> store_sets;
-  /// A majority of its set was empty at once, and nothing has been delivered since.
-  bool may_lack_batches = false;
-
-  /// Returns no store if it was only used by itself.
-  [[nodiscard]] RunStores get_largest_set() const {
-    return store_sets.empty() ? RunStores{} : *store_sets.rbegin();
-  }
-};
-
-/// Names each SQLite file by its absolute path.
-[[nodiscard]] RunStores describe_stores(const StoreLocations& locations);
-
-[[nodiscard]] bool has_store(const RunStores& stores, const StoreLocation& location);
 
 /// The batches in a SQLite or PostgreSQL database, through one connection. Not thread-safe. Error
 /// messages start with the location's name. After an ErrorKind::kFailure, open the store again.
@@ -92,8 +68,9 @@ class ResultStore {
   [[nodiscard]] Result<std::set<std::uint32_t>> list_finished_shards(const std::string& run_id);
 
   [[nodiscard]] Result<StoreMembership> read_membership();
-  /// Adds `stores` to its sets, and replaces StoreMembership::may_lack_batches.
-  [[nodiscard]] Result<> commit_membership(const RunStores& stores, bool may_lack_batches);
+  /// Only adds records.
+  [[nodiscard]] Result<> commit_membership(const StoreMembership& membership);
+  [[nodiscard]] Result<> clear_possible_loss();
 
   /// Fails if a SQLite file's structure is damaged, so that the lists may omit batches.
   [[nodiscard]] Result<> check_integrity();
@@ -120,10 +97,12 @@ class ResultStore {
                                         std::vector<SqlParameter> parameters = {});
   Result<std::vector<BatchReference>> list_archived_batches();
   const char* get_key_columns() const;
+  Result<> commit_statements(std::span<const SqlStatement> statements);
   Result<> commit_another_copy(const Batch& batch);
   Result<> read_ahead(const BatchKey& key);
 
   std::string name_;
+  std::string absolute_name_;
   SqlDialect dialect_;
   std::unique_ptr<SqlConnection> connection_;
   StoreLayout layout_ = StoreLayout::kEmpty;

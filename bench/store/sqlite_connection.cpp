@@ -176,6 +176,8 @@ class SqliteConnection final : public SqlConnection {
   /// The exclusive mode keeps the log's index in memory.
   explicit SqliteConnection(const std::string& read_only_uri)
       : database_(read_only_uri, SQLite::OPEN_READONLY | SQLite::OPEN_URI) {
+    // Even a read-only connection would delete a log in which it finds no valid commit.
+    sqlite3_db_config(database_.getHandle(), SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1, nullptr);
     database_.exec(kPermitTruncatedFile);
     database_.exec("PRAGMA locking_mode = EXCLUSIVE");
   }

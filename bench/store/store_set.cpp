@@ -28,7 +28,9 @@ bool is_absent_file(const StoreLocation& location) {
 }  // namespace
 
 StoreSet::StoreSet(const StoreLocations& locations, const Options& options)
-    : run_stores_(describe_stores(locations)), stop_token_(options.stop_token) {
+    : run_stores_(describe_stores(locations)),
+      stop_token_(options.stop_token),
+      has_all_runs_(options.run_ids.empty()) {
   for (const StoreLocation& location : locations) {
     members_.push_back({.location = location});
   }
@@ -40,7 +42,7 @@ Result<StoreSet> StoreSet::open_stores(const StoreLocations& locations, const Op
     return tl::unexpected(stores.join_read_errors());
   }
   CURLEW_RETURN_IF_ERROR(stores.check_aliases());
-  CURLEW_RETURN_IF_ERROR(stores.check_members(options.admits_filled_stores));
+  CURLEW_RETURN_IF_ERROR(stores.check_members(/*admits_filled_stores=*/false));
   for (const Member& member : stores.members_) {
     for (const auto& [header_key, range] : member.starts) {
       stores.header_keys_.insert(header_key);
@@ -115,9 +117,8 @@ Result<> StoreSet::list_starts(Member& member, const std::vector<std::string>& r
 Result<> StoreSet::check_aliases() const {
   std::map<std::string, const StoreLocation*> locations;
   for (const Member& member : members_) {
-    if (const std::optional<ResultStore>& store = member.writer ? member.writer : member.reader;
-        store && !store->get_store_id().empty()) {
-      const auto [entry, is_new] = locations.emplace(store->get_store_id(), &member.location);
+    if (const std::string store_id = member.get_store_id(); !store_id.empty()) {
+      const auto [entry, is_new] = locations.emplace(store_id, &member.location);
       if (!is_new) {
         return tl::unexpected(make_alias_error(*entry->second, member.location));
       }
@@ -333,6 +334,7 @@ void StoreSet::repair_stores() {
     }
   }
   flush_repairs();
+  record_membership(has_all_runs_);
 }
 
 void StoreSet::flush_repairs() {
@@ -343,7 +345,6 @@ void StoreSet::flush_repairs() {
                                  member.location.get_name()));
     }
   }
-  record_membership();
 }
 
 StoreLocations StoreSet::list_stores_with_key(const BatchKey& key) const {
@@ -356,7 +357,7 @@ StoreLocations StoreSet::list_stores_with_key(const BatchKey& key) const {
   return locations;
 }
 
-Result<std::int64_t> StoreSet::scrub_stores() {
+Result<std::int64_t> StoreSet::scrub_stores(bool accepts_loss) {
   std::int64_t batch_count = 0;
   std::int64_t damaged_count = 0;
   record_possible_loss();
@@ -376,6 +377,10 @@ Result<std::int64_t> StoreSet::scrub_stores() {
     }
   }
   flush_repairs();
+  record_membership(has_all_runs_);
+  if (accepts_loss) {
+    clear_possible_loss();
+  }
   CURLEW_RETURN_IF_ERROR(check_aliases());
   for (Member& member : members_) {
     if (member.write_error) {
@@ -408,7 +413,8 @@ Result<> StoreSet::check_completeness() const {
   }
   if (may_lack_batches_) {
     return make_failure(
-        "{}, because a majority of the stores were empty; deliver the outboxes or a backup",
+        "{}, because a majority of the stores were empty; deliver the outboxes or a backup, and "
+        "then run `results repair --accept-loss`",
         kPrefix);
   }
   return {};

@@ -26,8 +26,6 @@ class StoreSet {
     /// If false, a store that takes kStragglerTimeout longer to connect than a majority is left
     /// out.
     bool waits_for_every_store = true;
-    /// Lets a store with batches replace a member, as a delivery to the new set does.
-    bool admits_filled_stores = false;
     std::stop_token stop_token;
   };
 
@@ -37,12 +35,9 @@ class StoreSet {
                                                     const Options& options);
 
   /// Precedes a writer's first commit, which would erase the evidence of empty and foreign stores.
-  /// Applies the last of these checks.
+  /// Applies the last of these checks. With `admits_filled_stores`, one that has tables joins.
   [[nodiscard]] static Result<> prepare_writing(const StoreLocations& locations,
                                                 bool admits_filled_stores = false);
-
-  /// Makes each store a member of the set, and with `ends_doubt` resets `may_lack_batches`.
-  void confirm_membership(bool ends_doubt);
 
   [[nodiscard]] const std::string& get_name() const { return run_stores_.store_names; }
 
@@ -71,8 +66,8 @@ class StoreSet {
   void flush_repairs();
 
   /// Verifies every batch, repairs the stores, and fails unless each then has every batch.
-  /// Returns the number of batches.
-  [[nodiscard]] Result<std::int64_t> scrub_stores();
+  /// Returns the number of batches. `accepts_loss` ends StoreMembership::may_lack_batches.
+  [[nodiscard]] Result<std::int64_t> scrub_stores(bool accepts_loss = false);
 
   /// Call it after the reads. Fails if a store that was not read may have further batches.
   [[nodiscard]] Result<> check_completeness() const;
@@ -98,6 +93,9 @@ class StoreSet {
     std::int64_t copied_count = 0;
 
     [[nodiscard]] bool is_empty() const { return is_absent || (reader && reader->is_empty()); }
+    [[nodiscard]] std::string get_store_id() const {
+      return writer ? writer->get_store_id() : reader ? reader->get_store_id() : "";
+    }
   };
 
   StoreSet(const StoreLocations& locations, const Options& options);
@@ -111,11 +109,13 @@ class StoreSet {
   void repair_run(const std::string& run_id);
   Result<> check_aliases() const;
   Result<> check_members(bool admits_filled_stores) const;
-  std::vector<const Member*> list_related_members(const Member& first) const;
-  bool has_empty_majority() const;
+  std::vector<MemberRecords> list_records() const;
+  StoreMembership join_records() const;
+  void record_new_generation();
   void record_possible_loss();
-  void record_membership();
-  void commit_membership(Member& member, bool may_lack_batches);
+  void clear_possible_loss();
+  void record_membership(bool has_compared_all_runs);
+  void commit_membership(Member& member, const StoreMembership& added);
   /// Returns whether `write` has succeeded. After a failure, the store gets no further write.
   bool write_to_member(Member& member, const std::function<Result<>(ResultStore&)>& write);
   static std::optional<Batch> read_intact_copy(Member& member, const BatchKey& key);
@@ -126,6 +126,7 @@ class StoreSet {
 
   RunStores run_stores_;
   std::stop_token stop_token_;
+  bool has_all_runs_;
   std::vector<Member> members_;
   bool may_lack_batches_ = false;  ///< As of the opening; see StoreMembership.
   std::set<BatchKey> header_keys_;

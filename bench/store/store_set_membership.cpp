@@ -1,6 +1,4 @@
-// Which stores form a set, and whether they can have lost an acknowledged batch.
-//
-// Invariant: no command writes to a store before the evidence against it, or against the set, has
+// Invariant: no command writes to a store before the evidence against it, or against its set, has
 // been refused or durably recorded.
 
 #include <algorithm>
@@ -10,17 +8,13 @@
 namespace curlew {
 
 StoreSet StoreSet::read_members(const StoreLocations& locations, const Options& options) {
-  // The first run creates a majority's tables before its first commit, so the second attempt cannot
-  // see that commit without them.
+  // A first run may create a store between the reads of it and of a store that records it.
   for (bool is_last_attempt = false;; is_last_attempt = true) {
     StoreSet stores(locations, options);
     stores.open_members(options);
-    const bool has_empty_majority = stores.has_empty_majority();
-    if (!has_empty_majority || is_last_attempt) {
-      stores.may_lack_batches_ =
-          has_empty_majority || std::ranges::any_of(stores.members_, [](const Member& member) {
-            return member.membership.may_lack_batches;
-          });
+    const bool has_loss = has_lost_majority(stores.list_records());
+    if (!has_loss || is_last_attempt) {
+      stores.may_lack_batches_ = has_loss || stores.join_records().may_lack_batches;
       return stores;
     }
   }
@@ -34,121 +28,125 @@ Result<> StoreSet::prepare_writing(const StoreLocations& locations, bool admits_
   const Options options{.run_ids = {""}, .waits_for_every_store = false};
   StoreSet stores = read_members(locations, options);
   CURLEW_RETURN_IF_ERROR(stores.check_members(admits_filled_stores));
+  if (admits_filled_stores && !stores.check_members(/*admits_filled_stores=*/false)) {
+    stores.record_new_generation();
+  }
   stores.record_possible_loss();
   return {};
 }
 
-// Two stores are related if one has recorded the other's name, or both the same set. The second
-// rule lets a set move to other names.
-std::vector<const StoreSet::Member*> StoreSet::list_related_members(const Member& first) const {
-  const auto knows_member = [](const Member& member, const Member& other) {
-    return std::ranges::any_of(member.membership.store_sets, [&other](const RunStores& stores) {
-      return has_store(stores, other.location) || other.membership.store_sets.contains(stores);
-    });
-  };
-  std::vector<const Member*> related{&first};
-  for (std::size_t index = 0; index < related.size(); ++index) {
-    for (const Member& other : members_) {
-      if (std::ranges::count(related, &other) == 0 &&
-          (knows_member(*related[index], other) || knows_member(other, *related[index]))) {
-        related.push_back(&other);
-      }
-    }
+std::vector<MemberRecords> StoreSet::list_records() const {
+  std::vector<MemberRecords> records;
+  records.reserve(members_.size());
+  for (const Member& member : members_) {
+    records.push_back({.location = &member.location,
+                       .membership = &member.membership,
+                       .store_id = member.get_store_id(),
+                       .is_empty = member.is_empty(),
+                       .is_known = member.is_empty() || (member.reader && !member.read_error)});
   }
-  return related;
+  return records;
+}
+
+StoreMembership StoreSet::join_records() const {
+  StoreMembership joined;
+  for (const Member& member : members_) {
+    joined.add_records(member.membership);
+  }
+  return joined;
 }
 
 // A mistyped name would otherwise replace a store that has batches.
 Result<> StoreSet::check_members(bool admits_filled_stores) const {
-  for (const Member& member : members_) {
-    const RunStores stores = member.membership.get_largest_set();
-    const std::vector<const Member*> related = list_related_members(member);
-    std::vector<const Member*> foreign;
-    for (const Member& other : members_) {
-      const bool is_judged =
-          other.is_empty() || (other.reader && !other.read_error && !admits_filled_stores);
-      if (is_judged && std::ranges::count(related, &other) == 0) {
-        foreign.push_back(&other);
-      }
-    }
-    if (!foreign.empty() && members_.size() - foreign.size() < stores.store_count) {
-      return make_input_error(
-          "--results: {} {}is none of the recorded stores: {}. Correct the name. To replace a lost "
-          "store by it, run `curlew-bench results deliver` from the other stores to it, and then "
-          "to the whole new set",
-          foreign.front()->location.get_name(), foreign.front()->is_empty() ? "is empty, and " : "",
-          stores.store_names);
-    }
+  std::vector<MemberRecords> records = list_records();
+  for (MemberRecords& record : records) {
+    record.is_known = record.is_known && (record.is_empty || !admits_filled_stores);
   }
-  return {};
+  const std::optional<IncompleteSet> set = find_incomplete_set(records);
+  if (!set || set->foreign_store == nullptr) {
+    return {};
+  }
+  return make_input_error(
+      "--results: {} {}is none of the recorded stores: {}. Correct the name. To replace a lost "
+      "store by it, run `curlew-bench results deliver` from the other stores to it, and then to "
+      "the whole new set",
+      set->foreign_store->location->get_name(),
+      set->foreign_store->is_empty ? "is empty, and " : "", set->stores.store_names);
 }
 
-bool StoreSet::has_empty_majority() const {
-  return std::ranges::any_of(members_, [this](const Member& member) {
-    return std::ranges::any_of(member.membership.store_sets, [this](const RunStores& stores) {
-      const std::size_t empty_count = std::ranges::count_if(members_, [&](const Member& other) {
-        return other.is_empty() && has_store(stores, other.location);
-      });
-      return empty_count >= get_majority(stores.store_count);
-    });
-  });
+void StoreSet::commit_membership(Member& member, const StoreMembership& added) {
+  StoreMembership membership = member.membership;
+  membership.add_records(added);
+  if (membership != member.membership && is_repairable(member) &&
+      write_to_member(member,
+                      [&](ResultStore& store) { return store.commit_membership(membership); })) {
+    member.membership = std::move(membership);
+  }
 }
 
-void StoreSet::commit_membership(Member& member, bool may_lack_batches) {
-  const RunStores stores = get_largest_store_set();
-  if (is_repairable(member) && write_to_member(member, [&](ResultStore& store) {
-        return store.commit_membership(stores, may_lack_batches);
-      })) {
-    member.membership.store_sets.insert(stores);
-    member.membership.may_lack_batches = may_lack_batches;
+void StoreSet::record_new_generation() {
+  StoreMembership records{.store_sets = join_records().store_sets};
+  std::uint32_t generation = 0;
+  for (const auto& entry : records.store_sets) {
+    generation = std::max(generation, entry.second);
+  }
+  records.store_sets[run_stores_] = generation + 1;
+  for (Member& member : members_) {
+    commit_membership(member, records);
   }
 }
 
 void StoreSet::record_possible_loss() {
-  if (!may_lack_batches_) {
-    return;
-  }
   for (const bool is_empty : {false, true}) {
     for (Member& member : members_) {
-      if (member.is_empty() == is_empty && !member.membership.may_lack_batches) {
-        commit_membership(member, /*may_lack_batches=*/true);
+      if (may_lack_batches_ && member.is_empty() == is_empty) {
+        commit_membership(member, {.may_lack_batches = true});
       }
     }
   }
 }
 
-// A store that needs no batch must still learn that it is no longer alone.
-void StoreSet::record_membership() {
-  const bool is_replicated = std::ranges::any_of(members_, [](const Member& member) {
-    return member.writer || !member.membership.store_sets.empty();
-  });
+void StoreSet::record_membership(bool has_compared_all_runs) {
+  StoreMembership records = join_records();
+  if (members_.size() == 1 ||
+      (records.store_sets.empty() &&
+       std::ranges::none_of(members_, [](const Member& member) { return bool{member.writer}; }))) {
+    return;
+  }
+  bool is_filled = has_compared_all_runs && !stop_token_.stop_requested() &&
+                   !find_incomplete_set(list_records());
+  records.store_sets.try_emplace(get_largest_store_set());
+  for (const Member& member : members_) {
+    is_filled = is_filled && (!member.read_error || member.is_absent) && !member.write_error;
+    if (const std::string store_id = member.get_store_id(); !store_id.empty()) {
+      records.store_ids.insert({get_absolute_name(member.location), store_id});
+    }
+  }
   for (Member& member : members_) {
-    if (is_replicated && members_.size() > 1 && !member.read_error && !member.is_empty() &&
-        member.membership.get_largest_set().store_count < members_.size()) {
-      commit_membership(member, member.membership.may_lack_batches);
+    StoreMembership added = records;
+    std::erase_if(added.store_ids, [&](const NamedStoreId& known) {
+      return !is_filled && known.name == get_absolute_name(member.location) &&
+             known.store_id != member.get_store_id();
+    });
+    if (member.writer || (!member.is_empty() && !member.read_error)) {
+      commit_membership(member, added);
     }
   }
 }
 
-void StoreSet::confirm_membership(bool ends_doubt) {
+void StoreSet::clear_possible_loss() {
+  may_lack_batches_ = false;
   for (Member& member : members_) {
-    const StoreMembership& membership = member.membership;
-    if ((membership.may_lack_batches && ends_doubt) ||
-        !membership.store_sets.contains(get_largest_store_set())) {
-      commit_membership(member, membership.may_lack_batches && !ends_doubt);
+    if (member.membership.may_lack_batches && is_repairable(member)) {
+      write_to_member(member, &ResultStore::clear_possible_loss);
     }
   }
 }
 
 RunStores StoreSet::get_largest_store_set() const {
-  RunStores stores = run_stores_;
-  for (const Member& member : members_) {
-    if (const RunStores recorded = member.membership.get_largest_set();
-        recorded.store_count > stores.store_count) {
-      stores = recorded;
-    }
-  }
-  return stores;
+  const std::vector<RunStores> sets = join_records().list_current_sets();
+  return !sets.empty() && sets.back().store_count > run_stores_.store_count ? sets.back()
+                                                                            : run_stores_;
 }
 
 }  // namespace curlew

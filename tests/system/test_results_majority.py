@@ -159,6 +159,9 @@ def test_disk_of_an_earlier_set_of_stores_hides_no_batch(cluster: Cluster, tmp_p
     scores.append(record_run(tmp_path, "later", *cluster.options))
     cluster.replace_disk(0, old_disk)
     cluster.resume_nodes()
+    # The earlier set has lost its other two stores.
+    assert_read_may_lack_batches(tmp_path, "results", "list", *cluster.options)
+    run_bench(tmp_path, "results", "repair", "--accept-loss", *cluster.options)
     assert show_run(tmp_path, "--last=2", *cluster.options) == scores
 
 

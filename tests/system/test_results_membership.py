@@ -42,7 +42,7 @@ def test_first_store_learns_of_the_added_ones(tmp_path: Path) -> None:
 
 
 @pytest.mark.parametrize("first_command", ["list", "repair", "run"])
-def test_loss_of_a_majority_is_reported_until_a_delivery(
+def test_loss_of_a_majority_is_reported_until_it_is_accepted(
     tmp_path: Path, first_command: str
 ) -> None:
     score = record_run(tmp_path, "run", *OPTIONS, "--outbox-dir=.")
@@ -58,8 +58,59 @@ def test_loss_of_a_majority_is_reported_until_a_delivery(
     backup = ("results", "deliver", *STORES, "--results=backup.db")
     assert "may lack batches" in run_bench(tmp_path, *backup, exit_code=2)
     run_bench(tmp_path, "results", "deliver", "curlew-outbox-run-0.db", *OPTIONS)
-    run_bench(tmp_path, "results", "repair", *OPTIONS)
+    assert_read_may_lack_batches(tmp_path, "results", "repair", *OPTIONS)
+    run_bench(tmp_path, "results", "repair", "--accept-loss", *OPTIONS)
+    run_bench(tmp_path, "results", "list", *OPTIONS)
     assert show_run(tmp_path, "run", *OPTIONS) == score
+
+
+def test_majority_that_was_lost_while_the_survivor_was_down_is_reported(tmp_path: Path) -> None:
+    options = ("--results=disk/a.db", *OPTIONS[1:])
+    (tmp_path / "disk").mkdir()
+    record_run(tmp_path, "run", *options)
+    (tmp_path / "disk").rename(tmp_path / "unmounted")
+    for name in STORES[1:]:
+        (tmp_path / name).unlink()
+    record_run(tmp_path, "later", *options)
+    (tmp_path / "unmounted").rename(tmp_path / "disk")
+    assert_read_may_lack_batches(tmp_path, "results", "list", *options)
+
+
+def test_stores_that_were_filled_in_turn_are_no_lost_majority(tmp_path: Path) -> None:
+    record_run(tmp_path, "run", *OPTIONS)
+    old_contents = (tmp_path / STORES[0]).read_bytes()
+    for name in STORES[1:]:
+        (tmp_path / name).unlink()
+        run_bench(tmp_path, "results", "list", *OPTIONS)
+    (tmp_path / STORES[0]).write_bytes(old_contents)
+    run_bench(tmp_path, "results", "repair", *OPTIONS)
+
+
+def test_stores_that_are_added_while_down_are_no_lost_majority(tmp_path: Path) -> None:
+    record_run(tmp_path, "run", *OPTIONS[:2])
+    options = (*OPTIONS[:2], *(f"--results=disk/{name}.db" for name in "xyz"))
+    assert_read_may_lack_batches(tmp_path, "results", "list", *options)
+    (tmp_path / "disk").mkdir()
+    run_bench(tmp_path, "results", "repair", *options)
+
+
+def test_replaced_store_is_no_member(tmp_path: Path) -> None:
+    record_run(tmp_path, "run", *OPTIONS)
+    new_options = (*OPTIONS[:2], "--results=x.db")
+    run_bench(tmp_path, "results", "deliver", *STORES, "--results=x.db")
+    run_bench(tmp_path, "results", "deliver", "x.db", *new_options)
+    run_bench(tmp_path, "results", "list", *new_options)
+    assert "c.db is none of" in run_bench(tmp_path, "results", "list", *OPTIONS, exit_code=2)
+    backup = ("results", "deliver", *STORES, "--results=backup.db")
+    assert "may lack batches" in run_bench(tmp_path, *backup, exit_code=2)
+
+
+def test_backup_counts_each_set_by_itself(tmp_path: Path) -> None:
+    record_run(tmp_path, "run", *OPTIONS)
+    record_run(tmp_path, "other", "--results=x.db", "--results=y.db")
+    backup = ("results", "deliver", "--results=backup.db", "x.db", "y.db")
+    assert "1 of the 3 stores" in run_bench(tmp_path, *backup, STORES[0], exit_code=2)
+    run_bench(tmp_path, *backup, *STORES)
 
 
 @pytest.mark.parametrize("sequence", [0, 30])

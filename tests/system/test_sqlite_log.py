@@ -118,10 +118,15 @@ def flip_bit(path: Path, offset: int) -> None:
 
 
 @pytest.mark.parametrize("offset", [0, 9, 17, 32 + 5, 32 + 9, 32 + 17, 200, 30_000])
-def test_damage_before_later_commits_of_the_log_is_reported(tmp_path: Path, offset: int) -> None:
+@pytest.mark.parametrize("has_index", [False, True])
+def test_damage_before_later_commits_of_the_log_is_reported(
+    tmp_path: Path, offset: int, has_index: bool
+) -> None:
     flip_bit(leave_log(tmp_path), offset)
-    (tmp_path / "curlew-results.db-shm").unlink()  # As after a power loss.
-    check_commands_fail_and_change_nothing(tmp_path, "commits follow the bad frame")
+    if not has_index:
+        (tmp_path / "curlew-results.db-shm").unlink()
+    message = "the file is damaged" if has_index else "commits follow the bad frame"
+    check_commands_fail_and_change_nothing(tmp_path, message)
 
 
 @pytest.mark.parametrize("frame_index", [-1, -2])

@@ -14,6 +14,7 @@ namespace {
 struct ResultsOptions {
   std::vector<std::string> results_locations;
   bool use_json = false;
+  bool accepts_loss = false;
   RunSelection listed_runs{.latest_count = 20};
   RunSelection selected_runs;
   std::string exported_content = "series";
@@ -98,7 +99,8 @@ Result<int> repair_stores(const ResultsOptions& options) {
   CURLEW_ASSIGN_OR_RETURN(const StoreLocations locations,
                           parse_locations(options.results_locations));
   CURLEW_ASSIGN_OR_RETURN(StoreSet stores, StoreSet::open_stores(locations, {}));
-  CURLEW_ASSIGN_OR_RETURN(const std::int64_t batch_count, stores.scrub_stores());
+  CURLEW_ASSIGN_OR_RETURN(const std::int64_t batch_count,
+                          stores.scrub_stores(options.accepts_loss));
   if (options.use_json) {
     fmt::print("{{\"batch_count\": {}}}\n", batch_count);
   } else {
@@ -140,8 +142,11 @@ void add_results_command(Command& program) {
   deliver_command.add_option("--timeout", options.delivery_timeout, "The wait for each commit");
   deliver_command.set_action([&options] { return deliver_sources(options); });
 
-  command.add_subcommand("repair", "Verify every batch, and copy it to each store that lacks it")
-      .set_action([&options] { return repair_stores(options); });
+  Command repair_command = command.add_subcommand(
+      "repair", "Verify every batch, and copy it to each store that lacks it");
+  repair_command.add_flag("--accept-loss", options.accepts_loss,
+                          "Declare that the runs which only the lost stores had are gone");
+  repair_command.set_action([&options] { return repair_stores(options); });
 }
 
 }  // namespace curlew
