@@ -54,6 +54,7 @@ class OutboxDelivery {
   DeliveryReport finish_delivery() {
     sender_.reset();
     std::vector<MemberRecords> records;
+    records.reserve(replicas_.size());
     for (const auto& [store_id, replica] : replicas_) {
       records.push_back({&replica.first, &replica.second, store_id});
     }

@@ -381,6 +381,7 @@ Result<StoreMembership> ResultStore::read_membership() {
 
 Result<> ResultStore::commit_membership(const StoreMembership& membership) {
   std::vector<SqlStatement> statements;
+  statements.reserve(membership.store_sets.size());
   for (const auto& [stores, generation] : membership.store_sets) {
     statements.push_back(make_record_statement(':', std::to_string(generation), stores));
   }
