@@ -20,6 +20,8 @@ merged bytes and the required end. The state is a function of them. A join witho
 A block that is restored below the merged end cannot be appended. The file is merged again from its start, but only if the listing has every byte that the revision has.
 If that transfer ends early, the job starts again without it.
 
+A loss that a rebuilt index finds raises no required end, because an earlier index may have listed its events. It must still make a skipped range: without that, the union dropped events again.
+
 A revision whose local data is damaged still contributes its required ends. A file counts as gone only if, after a new listing, its name has no file, a shorter one or another header.
 That must still be so once the host's watermark has advanced by a second, because the publisher lists a rename late. Only a complete slice takes the gap at once: the publisher could prune the file's only trace meanwhile.
 
@@ -29,11 +31,11 @@ Against 45846d31, with this change and [the table of lifetimes](stream-membershi
 
 | | 0.6.0 | Now |
 | --- | --- | --- |
-| CPU seconds | 3.53, 3.54, 3.58 | 3.70, 3.88, 3.63 |
-| Bytes of a manifest | 55,976 | 56,070 |
-| Bytes of `settings` | 2,348 | 5,026 |
+| CPU seconds | 4.45, 4.46, 4.14 | 4.56, 4.46, 4.27 |
+| Bytes of a manifest | 56,227 | 56,717 |
+| Bytes of `settings` | 2,348 | 24,041 |
 
-A failed range costs two more requests. Two revisions that skipped different blocks have a gap until the host is read.
+An earlier state of the change took 3.70, 3.88 and 3.63 s against 3.53, 3.54 and 3.58. A failed range costs three more requests. Two revisions that skipped different blocks have a gap until the host is read.
 
 ## Not closed
 

@@ -211,6 +211,7 @@ class SliceUpdate {
         continue;
       }
       SourceListing& listing = *listings_[position];
+      std::ranges::copy(listing.reindexed_losses, std::back_inserter(listing.losses));
       for (auto first = listing.ranges.begin(); first != listing.ranges.end();) {
         const auto end = std::find_if(first, listing.ranges.end(), [&](const ListedRange& range) {
           return range.file.get_id() != first->file.get_id();
@@ -330,7 +331,9 @@ class SliceUpdate {
     const StreamSource& line = sources_[outcome.source_index];
     MergedSource& source = get_source(line.name);
     for (const ListedLoss& loss : listing.losses) {
-      require_bytes(source.get_file(loss.file_id), loss.end_offset);
+      if (!loss.may_be_merged) {
+        require_bytes(source.get_file(loss.file_id), loss.end_offset);
+      }
     }
     if (unread_indexes_.contains(outcome.source_index)) {
       return;

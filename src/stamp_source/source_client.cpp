@@ -107,6 +107,10 @@ void SourceClient::read_next_page(const std::shared_ptr<ListingCall>& call) {
     Result<SourceListing> listing = select_interval(call->index, call->interval);
     if (listing) {
       listing->unproved_gaps = std::move(call->unproved_gaps);
+      std::ranges::copy_if(call->index.losses, std::back_inserter(listing->reindexed_losses),
+                           [&call](const ListedLoss& loss) {
+                             return loss.may_be_merged && loss.interval.overlaps(call->interval);
+                           });
     }
     call->callback(std::move(listing));
     return;

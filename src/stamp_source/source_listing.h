@@ -128,6 +128,8 @@ struct SourceListing {
   std::vector<HostBoot> boots;  ///< The latest ones, in order.
   /// For all times: where the host may have been rolled back, according to RollbackDetector.
   std::vector<StreamInterval> unproved_gaps;
+  /// The interval's losses that `may_be_merged`. They say which bytes `ranges` omit.
+  std::vector<ListedLoss> reindexed_losses;
 
   [[nodiscard]] bool is_complete(const StreamInterval& interval) const {
     return watermark_ns >= interval.end_ns && !has_gap;

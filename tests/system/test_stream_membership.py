@@ -9,6 +9,7 @@ import threading
 import time
 import urllib.request
 
+import curlew
 import pytest
 from programs import pause_processes, start_program, wait_until
 from test_stream_changes import SECOND_NS, SLICE_NS, DirectoryStream, daemon_host, stream
@@ -330,6 +331,42 @@ def test_slices_that_were_completed_after_a_rollback_get_a_gap_once_it_is_detect
     shutil.rmtree(listing.parent)
     stream.start_publishers("a")  # With --since.
     wait_until(lambda: follow_next_second(lost_ns) == 0, "the end of the gap")
+
+
+def test_union_with_a_revision_that_skipped_a_damaged_block_has_every_event(
+    stream: DirectoryStream,
+) -> None:
+    path = stream.directory / "a/feed.stamps"
+    curlew.Clock(stream.runtime_directory).now()  # The writer's watermark needs a clock.
+    with curlew.StampWriter(path) as writer:
+        for event_id in range(210):
+            time_ns = stream.start_ns + (10 + event_id) * 10**6 + event_id**3 % 1000
+            writer.append_stamp(curlew.Stamp(time_ns, time_ns - 1000, time_ns + 1000), event_id)
+            if event_id == 9:
+                writer.flush()
+                stream.start_publishers()
+                stream.start_mergers()
+                stream.wait_for_states(COMPLETE)
+                stream.remove_mergers()
+    expected = stream.merge_files()
+    stream.kill_process("a")
+    contents = bytearray(path.read_bytes())
+    contents[128 + 112] ^= 1  # The first block's payload.
+    path.write_bytes(contents)
+    shutil.rmtree(stream.directory / "a/curlew-index")
+    stream.start_publishers("a")
+    stream.start_mergers()
+    copy = ["--merger=merger1", "--sealed", "--from", stream.start_ns]
+    end = ["--to", stream.start_ns + SLICE_NS]
+    wait_until(
+        lambda: stream.run_command("follow", *copy, *end).stdout.count("\n") == 201, "a copy"
+    )
+    stream.kill_process("merger0")
+    shutil.rmtree(stream.directory / "merger0")
+    (stream.directory / "old-merger0").rename(stream.directory / "merger0")
+    stream.start_merger(0)
+    wait_until(lambda: stream.read_manifests()[0]["event_count"] == 210, "the union")
+    assert stream.run_command("follow", *copy[2:], *end, *stream.merger_options).stdout == expected
 
 
 def test_location_of_another_source_duplicates_no_event(stream: DirectoryStream) -> None:
