@@ -156,7 +156,8 @@ class CURLEW_EXPORT Clock {
       return attachments_->disruption_marker.load(std::memory_order_acquire);
     };
     if (!try_read_stamp(page, counter_key, Tsc{}, stamp, record_counter, get_marker) ||
-        counter - thread_last_answer.counter >= kSuspendCheckTicks) [[unlikely]] {
+        counter - thread_last_answer.counter > ~thread_last_answer.counter % kInlineReadTicks)
+        [[unlikely]] {
       return false;
     }
     record_stamp(stamp);

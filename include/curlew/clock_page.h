@@ -96,9 +96,10 @@ inline constexpr std::size_t kClockPageFileSize =
 /// 5.7 GHz. No writer may be watching for a suspend under an older segment.
 inline constexpr std::uint64_t kMaxInlineAgeTicks = std::uint64_t{1} << 33;
 
-/// A check for a suspend stays valid this long: at most 66 us. The counter runs for much longer
-/// while a suspend freezes and thaws the threads, so no shorter gap between two reads can hide one.
-inline constexpr std::uint64_t kSuspendCheckTicks = std::uint64_t{1} << 16;
+/// The checks of Clock::read() cover a thread's further reads in the same aligned period of this
+/// length: at most 66 us. The counter runs for much longer while a suspend freezes and thaws the
+/// threads.
+inline constexpr std::uint64_t kInlineReadTicks = std::uint64_t{1} << 16;
 
 /// Compares counter values modulo 2^64.
 [[nodiscard]] constexpr bool is_counter_before(std::uint64_t left, std::uint64_t right) noexcept {

@@ -145,10 +145,11 @@ class __attribute__((visibility("hidden"))) Clock::Attachments : public PageIden
       return is_usable(current) ? PageState::kAttached : PageState::kInvalid;
     }
     PageLocation location(page_path_, mapping.file);
+    SharedAnswer& shared_answer = SharedAnswer::get_instance(compute_page_id(mapping), counter_key);
     std::unique_ptr<PageAttachment> successor(new PageAttachment{
         page_path_, std::move(mapping), std::move(*counter), counter_key, kind == CounterKind::kTsc,
         vmclock_path, vmclock_path.empty() ? nullptr : map_disruption_marker(vmclock_path),
-        std::move(location)});
+        std::move(location), &shared_answer});
     if (is_usable(current) && !is_same_file && !current->is_safe_successor(*successor)) {
       return PageState::kAttached;
     }
@@ -168,8 +169,9 @@ class __attribute__((visibility("hidden"))) Clock::Attachments : public PageIden
       return false;
     }
     auto* const attachment = new PageAttachment{
-        page_path_,     source->mapping,      source->counter,           source->counter_key,
-        source->is_tsc, source->vmclock_path, source->disruption_marker, source->location};
+        page_path_,           source->mapping,      source->counter,           source->counter_key,
+        source->is_tsc,       source->vmclock_path, source->disruption_marker, source->location,
+        source->shared_answer};
     attachment->predecessor.reset(current_.exchange(attachment));
     return true;
   }
@@ -249,8 +251,13 @@ bool Clock::retry_attachment() const noexcept {
 }
 
 Reading Clock::read() const noexcept {
-  const auto read_attachment = [](const PageAttachment* attachment) {
-    return attachment != nullptr ? attachment->read_time() : Reading{};
+  SharedAnswer::Snapshot shared_answer;
+  const auto read_attachment = [&shared_answer](const PageAttachment* attachment) {
+    if (attachment == nullptr) {
+      return Reading{};
+    }
+    shared_answer = attachment->shared_answer->load_snapshot();
+    return attachment->read_time();
   };
   // A signal handler may read the clock between the counter read and the comparison with it.
   const LastAnswer last_answer = thread_last_answer;
@@ -266,14 +273,16 @@ Reading Clock::read() const noexcept {
     }
   }
   if (reading.has_time()) {
-    if (reading.counter < last_answer.counter && reading.time_ns < last_answer.time_ns &&
-        current->counter_key == last_answer.counter_key) [[unlikely]] {
+    if ((reading.counter < last_answer.counter && reading.time_ns < last_answer.time_ns &&
+         current->counter_key == last_answer.counter_key) ||
+        shared_answer.is_after(reading)) [[unlikely]] {
       // The counter jumped backward. A later segment may be behind the old one at the same counter
       // value, so only the time ends the wait.
       thread_last_answer.counter = UINT64_MAX;
       reading = {.counter = reading.counter};
     } else {
       record_answer({current->counter_key, reading.counter, reading.time_ns});
+      current->shared_answer->record_answer(shared_answer, reading);
     }
   }
   record_thread_runtime_directory(get_runtime_directory());

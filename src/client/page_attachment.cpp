@@ -21,7 +21,7 @@ struct SuspendCheck {
 
 /// Returns at least the time that this boot had spent suspended at the past value `counter`.
 std::int64_t find_suspended_ns(std::uint64_t counter) {
-  if (counter - last_suspend_check.counter >= kSuspendCheckTicks) [[unlikely]] {
+  if (counter - last_suspend_check.counter >= kInlineReadTicks) [[unlikely]] {
     last_suspend_check.suspended_ns = read_suspended_ns();
     std::atomic_signal_fence(std::memory_order_release);
     last_suspend_check.counter = counter;

@@ -11,6 +11,7 @@
 #include "client/page_reader.h"
 #include "client/read_only_mapping.h"
 #include "client/recorded_span.h"
+#include "client/shared_answer.h"
 #include "client/vmclock.h"
 
 namespace curlew {
@@ -30,6 +31,7 @@ struct PageAttachment {
   /// Null if this process cannot map the device. Only the daemon then notices a disruption.
   DisruptionMarker disruption_marker;
   PageLocation location;
+  SharedAnswer* shared_answer = nullptr;  ///< Never null.
   /// Stays mapped, because another thread may still be reading it.
   std::unique_ptr<const PageAttachment> predecessor;
   /// The counter before the last check for deletion, with bit 0 set if the file was present.

@@ -62,8 +62,7 @@ TEST_F(CounterJumpTest, AnswersResumeOnTheLowerCounterWhenTheDaemonHasTheTime) {
   EXPECT_GT(clock->now().value().time_ns, last_time_ns);
 }
 
-/// A documented limit: to the second thread, the jump looks as if it had read first.
-TEST_F(CounterJumpTest, AnotherThreadRepeatsTimesOnlyUntilTheDaemonFindsTheJump) {
+TEST_F(CounterJumpTest, AnotherThreadGetsNoEarlierTime) {
   const std::uint64_t max_counter = ticks;
   ticks -= 500 * kTicksPerMs;
   const auto read_on_new_thread = [&] {
@@ -71,7 +70,8 @@ TEST_F(CounterJumpTest, AnotherThreadRepeatsTimesOnlyUntilTheDaemonFindsTheJump)
     std::thread([&] { stamp = clock->now(); }).join();
     return stamp;
   };
-  EXPECT_EQ(read_on_new_thread().value().time_ns, last_time_ns - 500'000'000);
+  EXPECT_EQ(read_on_new_thread(), std::nullopt);
+  std::thread([&] { EXPECT_EQ(Clock(directory.get_path()).now(), std::nullopt); }).join();
   page->get_writer().end_counter_run(max_counter);
   EXPECT_EQ(read_on_new_thread(), std::nullopt);
   page->get_writer().publish(make_test_publication(ticks, last_time_ns + 1000));
