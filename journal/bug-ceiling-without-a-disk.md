@@ -1,6 +1,6 @@
 # Time can go backward across a reboot if saves have stopped and most servers lie
 
-**Status:** closed by the setting `durable_ceiling`, and a tested limit without it; see [the guards](clock-guards.md).
+**Status:** closed by the setting `durable_ceiling`, which is [the default since release 0.7.0](durable-ceiling.md).
 
 - **Found by** a model's review of the promises, by reading.
 - **Shows as** answers that repeat earlier times. It needs all three of: over 30 s of answers without a durable save (a failed disk,
@@ -19,13 +19,13 @@
   (`bug-fast-system-clock-blocks-reboots.md`).
 - **Open** if the system clock is wrong too. No input then differs between the two worlds, so only the first option below could fix it.
 - **Test.** In `tests/host/ceiling_test.cpp`: `SystemClockOrdersARebootAfterAnswersPastTheCeiling`, `SystemClockOrdersARebootAfterAnHourWithoutASave`,
-  `WrongSystemClockDelaysOnlyTheFirstReboot`, and the expected failure `OrderSurvivesARebootAfterTheDiskHasFailed`.
+  `WrongSystemClockDelaysOnlyTheFirstReboot`, and `DurableCeilingKeepsTheOrderAfterTheDiskHasFailed`.
 
 | Option | Why not |
 | --- | --- |
 | End each segment at the durable ceiling | Each disk fault of 30 s would stop the time service, and a host with a read-only disk would never answer. The tests of full and stalled disks require the opposite. |
 | A ceiling that covers the 141 s of holdover | Every reboot would wait for three minutes, and a failed disk still outlasts it. |
-| Overwrite a preallocated ceiling file | It helps on a full disk only, and not on a file system that copies on write. Not built. |
+| Overwrite a preallocated ceiling file | It helps on a full disk only, and not on a file system that copies on write. [Built](durable-ceiling.md) as a part of `durable_ceiling`. |
 | Keep the ceiling in a file's modification time | It needs no free block, but a failed or read-only disk still has the two worlds. Not built. |
 | End the answers at the durable ceiling only while the system clock is wrong | The clock that matters is the next boot's, and a real-time clock can fail during the reboot. Not built. |
 

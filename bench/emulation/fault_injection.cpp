@@ -57,6 +57,24 @@ Result<> FaultInjectingFileSystem::sync_directory() {
   return target_->sync_directory();
 }
 
+Result<> FaultInjectingFileSystem::reserve_file(const std::string& name, std::size_t byte_count) {
+  wait_while_fault(InjectedDiskFault::kStall);
+  // An existing file needs no space.
+  if (fault_file_.read_faults().disk_fault != InjectedDiskFault::kFull ||
+      !target_->read_file(name, 0).value_or(std::nullopt)) {
+    CURLEW_RETURN_IF_ERROR(check_fault(name));
+  }
+  return target_->reserve_file(name, byte_count);
+}
+
+Result<> FaultInjectingFileSystem::overwrite_reserved_file(std::size_t offset, ByteView contents) {
+  wait_while_fault(InjectedDiskFault::kStall);
+  if (fault_file_.read_faults().disk_fault != InjectedDiskFault::kFull) {
+    CURLEW_RETURN_IF_ERROR(check_fault("the reserved file"));
+  }
+  return target_->overwrite_reserved_file(offset, contents);
+}
+
 Result<> FaultInjectingFileSystem::check_fault(const std::string& name) {
   const InjectedDiskFault fault = fault_file_.read_faults().disk_fault;
   if (fault != InjectedDiskFault::kFull && fault != InjectedDiskFault::kError) {

@@ -59,6 +59,8 @@ class FaultInjectingFileSystem final : public FileSystem {
   Result<> sync_file(const std::string& name) override;
   Result<> rename_file(const std::string& old_name, const std::string& new_name) override;
   Result<> sync_directory() override;
+  Result<> reserve_file(const std::string& name, std::size_t byte_count) override;
+  Result<> overwrite_reserved_file(std::size_t offset, ByteView contents) override;
 
  private:
   [[nodiscard]] Result<> check_fault(const std::string& name);

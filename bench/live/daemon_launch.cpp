@@ -48,6 +48,7 @@ std::string format_configuration(const sim::Scenario& scenario,
     text << "site = " << std::quoted(environment.site) << '\n';
   }
   text << format_route_floors(scenario.route_floors);
+  text << "durable_ceiling = " << std::boolalpha << scenario.durable_ceiling << '\n';
   text << "relay = " << std::boolalpha << scenario.is_relay_fleet() << '\n';
   for (const ServerAddress& server : environment.servers) {
     text << "[[server]]\nname = " << std::quoted(server.name) << '\n';

@@ -153,6 +153,7 @@ struct Scenario {
   std::optional<Duration> min_poll_interval;
   std::optional<std::size_t> tolerated_liars;
   RouteFloors route_floors;
+  bool durable_ceiling = true;
   Duration load_interval = std::chrono::minutes{10};
   Duration awake_time = std::chrono::milliseconds{1};
   std::size_t dscp = 0;

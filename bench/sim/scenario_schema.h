@@ -62,6 +62,7 @@ void visit_fields(auto& visitor, Scenario& scenario) {
   visitor.visit_integer("tolerated_liars", scenario.tolerated_liars, 0,
                         get_tolerated_liar_count(kMaxServerCount));
   visitor.visit_route_floors(scenario.route_floors);
+  visitor.visit_boolean("durable_ceiling", scenario.durable_ceiling);
   visitor.visit_duration("load_interval", scenario.load_interval, 1s, kMaxTime);
   visitor.visit_duration("awake_time", scenario.awake_time, 0s, 1s);
   visitor.visit_integer("dscp", scenario.dscp, 0, kMaxDscp);

@@ -74,6 +74,27 @@ Result<> SimulatedDisk::sync_directory() {
   return {};
 }
 
+Result<> SimulatedDisk::reserve_file(const std::string& name, std::size_t /*byte_count*/) {
+  if (Entry& entry = get_entry(name); entry.inode == nullptr) {
+    CURLEW_RETURN_IF_ERROR(begin_modification(true));
+    if (fault_mode_ == DiskFaultMode::kFull) {
+      return make_failure("{}: no space left on simulated disk", name);
+    }
+    // The file grows at its first use, which saves the memory of a large fleet.
+    entry.inode = entry.durable_inode = std::make_shared<Inode>(Inode{.is_synced = true});
+  }
+  reserved_name_ = name;
+  return {};
+}
+
+Result<> SimulatedDisk::overwrite_reserved_file(std::size_t offset, ByteView contents) {
+  CURLEW_RETURN_IF_ERROR(begin_modification(true));
+  Bytes& bytes = get_entry(reserved_name_).inode->contents;
+  bytes.resize(std::max(bytes.size(), offset + contents.size()));
+  std::ranges::copy(contents, bytes.begin() + static_cast<std::ptrdiff_t>(offset));
+  return {};
+}
+
 void SimulatedDisk::lose_power() {
   for (Entry& entry : entries_) {
     entry.inode = entry.durable_inode;

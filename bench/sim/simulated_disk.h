@@ -34,9 +34,12 @@ class SimulatedDisk final : public FileSystem {
   Result<> sync_file(const std::string& name) override;
   Result<> rename_file(const std::string& old_name, const std::string& new_name) override;
   Result<> sync_directory() override;
+  Result<> reserve_file(const std::string& name, std::size_t byte_count) override;
+  Result<> overwrite_reserved_file(std::size_t offset, ByteView contents) override;
 
-  /// kFull fails writes and kError fails every modification; reads always succeed. A call cannot
-  /// block in virtual time, so kStall fails syncs: the caller defers a save that should wait.
+  /// kFull fails the writes that need space, and kError fails every modification; reads always
+  /// succeed. A call cannot block in virtual time, so kStall fails syncs: the caller defers a save
+  /// that should wait.
   void set_fault_mode(std::optional<DiskFaultMode> mode) { fault_mode_ = mode; }
   [[nodiscard]] bool has_fault() const { return fault_mode_.has_value(); }
   [[nodiscard]] bool is_stalled() const { return fault_mode_ == DiskFaultMode::kStall; }
@@ -68,6 +71,7 @@ class SimulatedDisk final : public FileSystem {
   Result<> begin_modification(bool is_sync);
 
   std::vector<Entry> entries_;
+  std::string reserved_name_;
   std::optional<DiskFaultMode> fault_mode_;
   std::optional<std::size_t> remaining_call_count_;
 };

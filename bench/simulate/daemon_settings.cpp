@@ -13,6 +13,7 @@ HostSettings make_daemon_settings(const sim::Scenario& scenario, std::size_t hos
   settings.min_poll_interval = scenario.min_poll_interval;
   settings.tolerated_liars = scenario.tolerated_liars;
   settings.route_floors = scenario.route_floors;
+  settings.guards.requires_durable_ceiling = scenario.durable_ceiling;
   settings.is_relay = scenario.is_relay_fleet();
   const std::size_t site_index = scenario.get_site_index(host_index);
   for (const std::size_t index : scenario.get_server_indexes(site_index)) {

@@ -54,7 +54,9 @@ void SimulatedDaemon::start_save(ByteView encoded_calibration, sim::ScenarioTime
 
 void SimulatedDaemon::complete_save() {
   if (std::exchange(save_time_, sim::kNever) != sim::kNever) {
-    host_.handle_save_result(store_.save_calibration(pending_save_), machine_.current_ticks);
+    host_.handle_save_result(
+        store_.save_with_ceiling(pending_save_, settings_.guards.requires_durable_ceiling),
+        machine_.current_ticks);
   }
 }
 

@@ -32,6 +32,13 @@ class FileSystem {
 
   /// Makes the directory's names durable.
   [[nodiscard]] virtual Result<> sync_directory() = 0;
+
+  /// Opens or creates `name` durably, with space for `byte_count` bytes, and keeps its contents.
+  /// Needs no space and no descriptor if `name` is still the file of the previous call.
+  [[nodiscard]] virtual Result<> reserve_file(const std::string& name, std::size_t byte_count) = 0;
+
+  /// Durably replaces bytes of the file of the last successful reserve_file(), within its space.
+  [[nodiscard]] virtual Result<> overwrite_reserved_file(std::size_t offset, ByteView contents) = 0;
 };
 
 }  // namespace curlew

@@ -25,10 +25,11 @@ void Daemon::start_save(ByteView encoded_calibration) {
           link_runtime_directory(runtime, state);
         });
   }
-  storage_.start_save(encoded_calibration, [this](const Result<>& result) {
-    host_->handle_save_result(result, read_event_counter());
-    next_status_time_ = {};
-  });
+  storage_.start_save(encoded_calibration, config_.guards.requires_durable_ceiling,
+                      [this](const SaveResult& result) {
+                        host_->handle_save_result(result, read_event_counter());
+                        next_status_time_ = {};
+                      });
 }
 
 void Daemon::write_settings_record(ByteView record) {

@@ -87,7 +87,8 @@ class ConfigReader {
     read_nic_trust(root.find_key("trust_nic_clock"));
     config_.guards.max_forward_jump =
         read_optional_duration(root.find_key("max_forward_jump"), 10ms, 24h);
-    config_.guards.requires_durable_ceiling = root.find_key("durable_ceiling").get_boolean(false);
+    config_.guards.requires_durable_ceiling =
+        root.find_key("durable_ceiling").get_boolean(config_.guards.requires_durable_ceiling);
     read_path(find_path_key(root, "vmclock"), config_.guards.vmclock_path);
     config_.route_floors = read_route_floors(root);
     config_.tolerance = root.find_key("tolerance").get_duration(1us, 1ms, config_.tolerance);

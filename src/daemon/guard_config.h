@@ -12,7 +12,7 @@ namespace curlew {
 struct GuardConfig {
   /// Unset selects 2 s, or 1,000 s under a hypervisor.
   std::optional<Duration> max_forward_jump;
-  bool requires_durable_ceiling = false;
+  bool requires_durable_ceiling = GuardSettings{}.requires_durable_ceiling;
   /// Empty selects /dev/vmclock0 if it exists.
   std::filesystem::path vmclock_path;
 

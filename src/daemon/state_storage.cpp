@@ -77,20 +77,21 @@ void StateStorage::finish_late_load() {
   }
 }
 
-void StateStorage::start_save(ByteView encoded_calibration,
-                              const std::function<void(const Result<>&)>& handle_result) {
-  const auto post_result = [this, handle_result](const Result<>& result) {
+void StateStorage::start_save(ByteView encoded_calibration, bool needs_ceiling,
+                              const std::function<void(const SaveResult&)>& handle_result) {
+  const auto post_result = [this, handle_result](const SaveResult& result) {
     completions_.post_completion([handle_result, result] { handle_result(result); });
   };
   const bool precedes_load = handle_late_load_ != nullptr;
   const Result<> posted = worker_.post_task([=, this] {
     const Result<> prepared = prepare_directory();
     if (!prepared || !precedes_load || !has_calibration_file_) {
-      post_result(prepared ? store_.save_calibration(encoded_calibration) : prepared);
+      post_result(prepared ? store_.save_with_ceiling(encoded_calibration, needs_ceiling)
+                           : SaveResult{prepared});
     }
   });
   if (!posted) {
-    post_result(posted);
+    post_result({posted});
   }
 }
 

@@ -37,8 +37,8 @@ class StateStorage {
   void retry_load();
 
   /// `encoded_calibration` must stay valid until a completion calls `handle_result`.
-  void start_save(ByteView encoded_calibration,
-                  const std::function<void(const Result<>&)>& handle_result);
+  void start_save(ByteView encoded_calibration, bool needs_ceiling,
+                  const std::function<void(const SaveResult&)>& handle_result);
 
   /// Returns a task for the worker that calls `write`, or `handle_refusal` if the directory is
   /// another daemon's or is not protected.

@@ -1,6 +1,7 @@
 #include "host/calibration_store.h"
 
 #include <cerrno>
+#include <tuple>
 #include <utility>
 
 namespace curlew {
@@ -34,7 +35,22 @@ LoadedCalibrations CalibrationStore::load_calibrations() {
   LoadedCalibrations loaded;
   has_valid_current_file_ = load_generation(file_system_, kCurrentName, loaded);
   load_generation(file_system_, kPreviousName, loaded);
+  if (const Result<> result = ceiling_file_.load_slots(loaded.generations); !result) {
+    loaded.read_error_number = errno;
+    loaded.errors.push_back(result.error().message);
+  }
   return loaded;
+}
+
+SaveResult CalibrationStore::save_with_ceiling(ByteView encoded_calibration, bool needs_ceiling) {
+  if (Result<> result = save_calibration(encoded_calibration); !result) {
+    return {std::move(result), needs_ceiling && ceiling_file_.save_ceiling(encoded_calibration)};
+  }
+  if (needs_ceiling) {
+    // The next save tries again.
+    std::ignore = ceiling_file_.reserve_slots();
+  }
+  return {{}, true};
 }
 
 Result<> CalibrationStore::save_calibration(ByteView encoded_calibration) {

@@ -6,6 +6,7 @@
 
 #include "common/file_system.h"
 #include "host/calibration.h"
+#include "host/ceiling_file.h"
 
 namespace curlew {
 
@@ -25,11 +26,18 @@ struct LoadedCalibrations {
   bool is_pending = false;
 };
 
+struct SaveResult {
+  Result<> result;
+  /// Whether the calibration's ceiling is durable, which it can be after a failure too.
+  bool is_ceiling_durable = false;
+};
+
 /// Keeps the two latest calibrations in a state directory. Not thread-safe.
 class CalibrationStore {
  public:
   /// `file_system` must outlive the store.
-  explicit CalibrationStore(FileSystem& file_system) : file_system_(file_system) {}
+  explicit CalibrationStore(FileSystem& file_system)
+      : file_system_(file_system), ceiling_file_(file_system) {}
 
   /// Call once, before the first save.
   [[nodiscard]] LoadedCalibrations load_calibrations();
@@ -38,8 +46,12 @@ class CalibrationStore {
   /// or a power loss at any point, the last successful save or a later one is still loadable.
   [[nodiscard]] Result<> save_calibration(ByteView encoded_calibration);
 
+  /// As save_calibration(). With `needs_ceiling`, it falls back to the CeilingFile.
+  [[nodiscard]] SaveResult save_with_ceiling(ByteView encoded_calibration, bool needs_ceiling);
+
  private:
   FileSystem& file_system_;
+  CeilingFile ceiling_file_;
   /// Whether the current file exists and is intact, so that it may replace the previous one.
   bool has_valid_current_file_ = false;
 };

@@ -15,10 +15,9 @@ struct GuardSettings {
   /// A larger forward jump of the servers needs the operator's consent.
   Duration max_forward_jump = kVirtualMachineForwardJump;
   /// Ends the answers at the last durably saved ceiling. That keeps time monotonic across a reboot
-  /// even if the disk has failed, the system clock is wrong and most servers are behind. It is off
-  /// because it turns 30 s of a full disk into an outage. Turn it on if a repeated time costs more
-  /// than that; see journal/bug-ceiling-without-a-disk.md.
-  bool requires_durable_ceiling = false;
+  /// even if the disk has failed, the system clock is wrong and most servers are behind. The cost
+  /// is that 30 s of a failed disk or a dead daemon are an outage; see journal/durable-ceiling.md.
+  bool requires_durable_ceiling = true;
   /// Whether the previous daemon's page may still answer at a path that this host cannot find.
   bool may_have_moved_page = false;
 };

@@ -31,7 +31,7 @@ class HostActions : public HostObserver {
   /// Asks for a read of a SourceKind::kPhc, followed by Host::handle_clock_reading().
   virtual void read_hardware_clock(std::size_t /*server_index*/, const PhcRequest& /*request*/) {}
 
-  /// Asks for CalibrationStore::save_calibration(), followed by Host::handle_save_result(). Until
+  /// Asks for CalibrationStore::save_with_ceiling(), followed by Host::handle_save_result(). Until
   /// then, `encoded_calibration` stays valid and the host starts no other save.
   virtual void start_save(ByteView encoded_calibration) = 0;
 
@@ -77,7 +77,7 @@ class Host {
 
   void handle_clock_reading(std::size_t server_index, const PhcReading& reading, CounterTicks now);
 
-  void handle_save_result(const Result<>& result, CounterTicks now);
+  void handle_save_result(const SaveResult& save, CounterTicks now);
 
   /// Starts a save at once, as before a shutdown. Returns false, with no effect, if a save is in
   /// progress or the host has learned nothing since it started.

@@ -79,18 +79,20 @@ void Host::State::handle_save_deadline(CounterTime now) {
   }
 }
 
-void Host::handle_save_result(const Result<>& result, CounterTicks now) {
+void Host::handle_save_result(const SaveResult& save, CounterTicks now) {
   State& state = *state_;
   const CounterTime counter_time = state.advance_counter(now);
   state.save_scheduler.record_save_end();
   state.alarms.clear_alarm(AlarmKind::kSaveStalled);
-  if (!result) {
+  if (save.is_ceiling_durable) {
+    state.timekeeper.record_durable_ceiling(state.calibration.ceiling);
+  }
+  if (!save.result) {
     ++state.progress.failed_save_count;
-    state.alarms.raise_alarm(AlarmKind::kSaveFailed, result.error().message);
+    state.alarms.raise_alarm(AlarmKind::kSaveFailed, save.result.error().message);
     return;
   }
   state.progress.saved_calibration = {state.calibration.sequence, state.calibration.rate};
-  state.timekeeper.record_durable_ceiling(state.calibration.ceiling);
   state.last_save_end = counter_time;
   state.alarms.clear_alarm(AlarmKind::kSaveFailed);
   // The first answer causes an extra save, and an operator must have time to see a rejection.

@@ -36,6 +36,8 @@ class ReplayHost {
  public:
   ReplayHost(VoteTable votes, const RouteFloors& route_floors) : votes_(std::move(votes)) {
     settings_.route_floors = route_floors;
+    // A trace has no record of the saves.
+    settings_.guards.requires_durable_ceiling = false;
     settings_.servers.resize(votes_.vote_indexes.size());
     settings_.counter_identity.boot_id = "replay";
     start_timekeeper({});

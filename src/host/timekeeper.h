@@ -121,7 +121,9 @@ class Timekeeper {
   /// Call after handle_counter_discontinuity(). Also discards the rate, and the page's times from
   /// `begin_counter` on.
   void handle_counter_disruption(const HostSettings& settings, CounterTicks begin_counter);
-  void record_durable_ceiling(UnixTime ceiling) { jump_guard_.record_durable_ceiling(ceiling); }
+  /// If the page's answers have ended or are about to end at the old ceiling, the next timer is
+  /// due.
+  void record_durable_ceiling(UnixTime ceiling);
 
   /// Writes the fields of `calibration` from `saved_counter` on, except `servers`.
   void update_calibration(Calibration& calibration);

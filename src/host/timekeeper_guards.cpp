@@ -70,6 +70,15 @@ void Timekeeper::restore_guards(const HostSettings& settings, const ResumePlan& 
   }
 }
 
+void Timekeeper::record_durable_ceiling(UnixTime ceiling) {
+  if (is_at_answer_ceiling(last_estimate_.time + (now_ - last_estimate_.counter) +
+                           kUpdateTimeout) &&
+      (published_estimate_ || has_inherited_segment_)) {
+    schedule_update({});
+  }
+  jump_guard_.record_durable_ceiling(ceiling);
+}
+
 void Timekeeper::record_segment(const Segment& segment) {
   if (answers_at_start(segment)) {
     jump_guard_.record_answer(

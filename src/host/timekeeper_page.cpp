@@ -277,7 +277,8 @@ bool Timekeeper::is_inherited_segment_better(const Estimate& estimate) const {
       to_nanoseconds(bound.latest - bound.earliest) + rate_width_ppb * to_seconds(kUpdateTimeout);
   const bool is_calibrated_and_fresh =
       has_restored_bound_ && bound.fresh_until >= now_ && future_width_ns < kMaxBoundNs;
-  if (!can_answer_after(estimate, future.has_time() ? kUpdateTimeout : Duration{})) {
+  if (!can_answer_after(estimate, future.has_time() ? kUpdateTimeout : Duration{}) ||
+      is_at_answer_ceiling(estimate.time)) {
     return agrees_with_page(bound);
   }
   return !is_calibrated_and_fresh && agrees_with_page(bound) && future.has_time() &&

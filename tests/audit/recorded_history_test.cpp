@@ -286,6 +286,7 @@ TEST_F(RecordedHistoryTest, SilenceBeforeTheFirstReplyIsNoRejection) {
 }
 
 TEST_F(RecordedHistoryTest, OneRestartDoesNotExplainABoundThatIsAlwaysTooWide) {
+  disable_durable_ceiling();
   const UnixTime begin = true_time;
   kill_host();
   run_for(1min);

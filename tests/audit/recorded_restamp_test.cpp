@@ -31,6 +31,7 @@ TEST_F(RecordedHistoryTest, CounterValueThatOccurredTwiceIsNotRestamped) {
 }
 
 TEST_F(RecordedHistoryTest, CounterValueThatADeletedPageMayHaveAnsweredIsNotRestamped) {
+  disable_durable_ceiling();
   run_for(7s);
   kill_host();
   const ClockPage deleted_page = std::exchange(*page, {});

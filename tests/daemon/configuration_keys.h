@@ -71,7 +71,7 @@ inline std::ostream& operator<<(std::ostream& stream, const KeyCase& key_case) {
   add_case("counter", kNone, {"", "'monotonic_raw'"});
   add_case("vmclock", kNone, {"", "'a'", "'b'"});
   add_case("max_forward_jump", kNone, {"", "'1s'", "'5s'"});
-  add_case("durable_ceiling", kNone, {"", "true", "false"});
+  add_case("durable_ceiling", kNone, {"", "false"});
   add_case("tolerance", kNone, {"", "'50us'", "'1ms'"});
   add_case("site", kNone, {"", "'a'", "'b'"});
   add_case("min_delay_increase", kNone, {"", "'1ms'", "'2ms'"});

@@ -70,7 +70,7 @@ TEST_F(JumpInvariantTest, BackwardCounterJumpWithinADowntimeKeepsTheOrder) {
   EXPECT_LT(run_until_answer(), 30s);
 }
 
-TEST_F(JumpInvariantTest, BackwardCounterJumpAfterHoldoverPastTheCeilingKeepsTheOrder) {
+TEST_F(UnlimitedHoldoverTest, BackwardCounterJumpAfterHoldoverPastTheCeilingKeepsTheOrder) {
   expected_error.reset();
   kill_host();
   run_for(60s);

@@ -13,7 +13,7 @@ TEST_F(JumpInvariantTest, LostPageDoesNotLetServersTurnTimeBack) {
   expect_limit(ServiceLimit::kBehindServedTime);
 }
 
-TEST_F(JumpInvariantTest, LostPageStillOrdersHoldoverPastTheCeiling) {
+TEST_F(UnlimitedHoldoverTest, LostPageStillOrdersHoldoverPastTheCeiling) {
   kill_host();
   run_for(60s);
   ASSERT_TRUE(read_clock().has_time());
@@ -22,7 +22,7 @@ TEST_F(JumpInvariantTest, LostPageStillOrdersHoldoverPastTheCeiling) {
   expect_limit(ServiceLimit::kBehindServedTime);
 }
 
-TEST_F(JumpInvariantTest, LostPageIsOrderedAfterSavesHaveFailed) {
+TEST_F(UnlimitedHoldoverTest, LostPageIsOrderedAfterSavesHaveFailed) {
   disk.set_fault_mode(sim::DiskFaultMode::kFull);
   run_for(1h);
   set_server_errors(6, -30s);
@@ -203,15 +203,62 @@ TEST_F(JumpInvariantTest, DurableCeilingCostsAnswersOnlyWhileSavesFail) {
   restart_host();
   run_for(1min);
   EXPECT_EQ(unanswered_probe_count, 0);
-  disk.set_fault_mode(sim::DiskFaultMode::kFull);
-  run_for(11s);
-  expect_limit(ServiceLimit::kCommitWait);
-  disk.set_fault_mode(std::nullopt);
-  EXPECT_LT(run_until_answer(), 12s);
+  for (const sim::DiskFaultMode mode : {sim::DiskFaultMode::kError, sim::DiskFaultMode::kStall}) {
+    disk.set_fault_mode(mode);
+    run_for(11s);
+    expect_limit(ServiceLimit::kCommitWait);
+    disk.set_fault_mode(std::nullopt);
+    EXPECT_LT(run_until_answer(), 12s);
+  }
 }
 
-/// The documented limit of the default, with a failed disk, no system clock and six false servers.
-TEST_F(JumpInvariantTest, DefaultRepeatsOnlyTheTimesPastTheSavedCeiling) {
+TEST_F(JumpInvariantTest, FullDiskCostsNeitherAnswersNorTheOrder) {
+  disk.set_fault_mode(sim::DiskFaultMode::kFull);
+  for (int boot_index = 0; boot_index < 3; ++boot_index) {
+    unanswered_probe_count = 0;
+    run_for(5min);
+    restart_host();
+    EXPECT_EQ(get_status().bound_terms.has_value(), boot_index == 0);
+    run_for(1min);
+    EXPECT_EQ(unanswered_probe_count, 0);
+    EXPECT_TRUE(is_alarm_active(AlarmKind::kSaveFailed));
+    reboot_machine(10s);
+    expected_error = *expected_error - 60s;
+    set_server_errors(6, *expected_error);
+    start_host();
+    EXPECT_TRUE(host->get_progress().loaded_calibration);
+    EXPECT_LT(run_until_answer(), 81s);
+    run_for(5s);
+  }
+}
+
+TEST_F(JumpInvariantTest, TornSlotLeavesThePreviousCeiling) {
+  disk.set_fault_mode(sim::DiskFaultMode::kFull);
+  run_for(5min);
+  const UnixTime newest_ceiling = CalibrationStore(disk).load_calibrations().generations[0].ceiling;
+  const sim::DiskImage image = disk.get_image();
+  for (const std::size_t offset : {40, 4096 + 40}) {
+    sim::DiskImage torn_image = image;
+    ++torn_image.at("ceiling").at(offset);
+    disk.restore_image(torn_image);
+    EXPECT_GT(CalibrationStore(disk).load_calibrations().generations[0].ceiling,
+              newest_ceiling - 11s);
+  }
+}
+
+TEST_F(JumpInvariantTest, RestartWithAnEmptyDiskKeepsAnsweringUntilItsFirstSave) {
+  kill_host();
+  disk.restore_image({});
+  disk.set_fault_mode(sim::DiskFaultMode::kStall);
+  start_host();
+  run_for(15s);
+  disk.set_fault_mode(std::nullopt);
+  run_for(1min);
+  EXPECT_EQ(unanswered_probe_count, 0);
+}
+
+/// The documented limit of that setting, with a failed disk, no system clock and six false servers.
+TEST_F(UnlimitedHoldoverTest, RebootRepeatsOnlyTheTimesPastTheSavedCeiling) {
   const std::int64_t saved_time_ns = read_clock().time_ns;
   disk.set_fault_mode(sim::DiskFaultMode::kError);
   run_for(2min);
@@ -240,7 +287,7 @@ TEST_F(JumpInvariantTest, NewPageWaitsForTheHoldoverOfOneThatMayHaveMoved) {
   EXPECT_LT(run_until_answer(), 2s);
 }
 
-TEST_F(JumpInvariantTest, SystemClockOrdersARebootAfterAnswersPastTheCeiling) {
+TEST_F(UnlimitedHoldoverTest, SystemClockOrdersARebootAfterAnswersPastTheCeiling) {
   for (const bool is_daemon_dead : {false, true}) {
     set_server_errors(6, 0s);
     disk.set_fault_mode(std::nullopt);
@@ -259,7 +306,7 @@ TEST_F(JumpInvariantTest, SystemClockOrdersARebootAfterAnswersPastTheCeiling) {
   }
 }
 
-TEST_F(JumpInvariantTest, SystemClockOrdersARebootAfterAnHourWithoutASave) {
+TEST_F(UnlimitedHoldoverTest, SystemClockOrdersARebootAfterAnHourWithoutASave) {
   settings.system_time = true_time;
   restart_host();
   run_for(2min);
@@ -310,7 +357,7 @@ TEST_F(JumpInvariantTest, CorrectionOfTheSystemClockEndsTheWaitAfterEachReboot) 
   }
 }
 
-TEST_F(JumpInvariantTest, BackwardStepOfTheSystemClockKeepsTheSavedCeilingAndASmallExtension) {
+TEST_F(UnlimitedHoldoverTest, BackwardStepOfTheSystemClockKeepsTheSavedCeilingAndASmallExtension) {
   for (const bool is_extension_small : {false, true}) {
     set_server_errors(6, 0s);
     settings.system_time = true_time;

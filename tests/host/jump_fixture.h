@@ -41,4 +41,10 @@ class JumpInvariantTest : public HostFixture {
   }
 };
 
+/// With `durable_ceiling = false`, answers can pass the saved ceiling.
+class UnlimitedHoldoverTest : public JumpInvariantTest {
+ protected:
+  UnlimitedHoldoverTest() { settings.guards.requires_durable_ceiling = false; }
+};
+
 }  // namespace curlew

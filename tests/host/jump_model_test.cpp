@@ -58,6 +58,10 @@ class JumpModelTest : public JumpInvariantTest, public testing::WithParamInterfa
       default:
         give_consent();
     }
+    record_server_error();
+  }
+
+  void record_server_error() {
     max_server_error_ = std::max(read_clock().has_time() ? served_error_ : max_server_error_,
                                  servers[0].server_error);
   }
@@ -79,6 +83,7 @@ TEST_P(JumpModelTest, NoAnswerGoesBackwardOrJumpsWithoutAnAllowance) {
   }
   set_reachability(true);
   set_server_errors(6, 0s);
+  record_server_error();
   run_for(20s);
   give_consent();
   EXPECT_LT(run_until_answer(), 10s);

@@ -12,6 +12,8 @@ class UnsavedAnnouncementTest : public LeapSecondTest,
  protected:
   /// The announcement starts `lead` before midnight. The other servers become unreachable.
   void announce_leap_second(Duration lead, Duration duration) {
+    // The ceiling's file would have the leap state.
+    settings.guards.requires_durable_ceiling = false;
     start_before_midnight(0);
     run_for(3min - lead);
     ASSERT_TRUE(host->request_save(read_counter()));
@@ -104,6 +106,7 @@ INSTANTIATE_TEST_SUITE_P(Directions, UnsavedDisputeTest,
                          testing::Combine(testing::Values(1, -1), testing::Values(2)));
 
 TEST_F(LeapSecondTest, UnsavedCancellationOutlastsARestart) {
+  settings.guards.requires_durable_ceiling = false;
   servers.assign(6, TestServer{announce_insertion});
   start_before_midnight(0);
   run_for(3min - 19s);
@@ -119,6 +122,7 @@ TEST_F(LeapSecondTest, UnsavedCancellationOutlastsARestart) {
 }
 
 TEST_F(LeapSecondTest, UnsavedCancellationOfADeletedSecondOutlastsARestart) {
+  settings.guards.requires_durable_ceiling = false;
   servers.assign(6, TestServer{[](ReferenceReading& reading) {
                    reading.leap = LeapIndicator::kDeleteSecond;
                  }});

@@ -79,6 +79,7 @@ TEST_F(RestartTest, CrashDuringAnOutageKeepsHoldover) {
 }
 
 TEST_F(RestartTest, RestartBehindAQueueDoesNotShortenTheHoldover) {
+  disable_durable_ceiling();
   // The new interval is narrower than the page's, but one end can be over 1 ms from the estimate.
   for (Duration queue = 900us; queue < 2ms; queue += 50us) {
     set_one_way_delay(100us);
@@ -335,6 +336,7 @@ TEST_F(HostFixture, UpgradeKeepsThePageWhileItIsNarrowerThanTheNewBound) {
 class DiskFaultTest : public RestartTest, public testing::WithParamInterface<sim::DiskFaultMode> {};
 
 TEST_P(DiskFaultTest, RaisesAnAlarmReportsNoSaveAndKeepsServing) {
+  disable_durable_ceiling();
   const AlarmKind expected_alarm =
       GetParam() == sim::DiskFaultMode::kStall ? AlarmKind::kSaveStalled : AlarmKind::kSaveFailed;
   const std::uint64_t sequence = host->get_progress().saved_calibration->sequence;

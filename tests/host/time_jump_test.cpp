@@ -156,6 +156,7 @@ TEST_F(TimeJumpTest, ForwardCounterJumpNeverTurnsTimeBack) {
 }
 
 TEST_F(TimeJumpTest, CeilingCoversTimeServedAfterACounterJump) {
+  disable_durable_ceiling();
   counter_origin += 60'000'000'000;
   expected_error.reset();
   ASSERT_TRUE(read_clock().has_time());

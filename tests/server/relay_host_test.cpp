@@ -42,6 +42,7 @@ class RelayHostTest : public HostFixture {
 };
 
 TEST_F(RelayHostTest, AnswersInHoldoverUntilTheBoundReachesTheLimit) {
+  settings.guards.requires_durable_ceiling = false;
   synchronize_host();
   const Duration fresh_distance = read_relay().root_dispersion;
   EXPECT_LT(fresh_distance, 130us);

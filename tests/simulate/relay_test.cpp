@@ -96,9 +96,11 @@ INSTANTIATE_TEST_SUITE_P(
                     "kind = 'adaptive_error', fraction = 1.5, servers = ['r1', 'r2']"));
 
 TEST(SimulatedRelayTest, AnswersInHoldoverWithoutDaemonAndThenSaysUnsynchronized) {
-  const Score score = score_simulation(
-      make_relay_site("{at = '2m', duration = '8m', kind = 'restart', mode = 'crash', "
-                      "relays = ['r1', 'r2', 'r3', 'r4', 'r5']}"));
+  sim::Scenario scenario = make_relay_site(
+      "{at = '2m', duration = '8m', kind = 'restart', mode = 'crash', "
+      "relays = ['r1', 'r2', 'r3', 'r4', 'r5']}");
+  scenario.durable_ceiling = false;
+  const Score score = score_simulation(scenario);
   EXPECT_GT(score.metrics.at("relay_answer_count"), 5 * 30);
   EXPECT_LT(score.metrics.at("relay_answer_count"), 5 * 150);
   EXPECT_GT(score.server_queues[5].request_count, 2 * 150);

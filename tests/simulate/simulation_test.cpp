@@ -235,12 +235,15 @@ TEST(SimulationTest, ProbesContinueThroughCrashAndPauseButNotReboot) {
 }
 
 TEST(SimulationTest, DiskFaultsRaiseAlarmsAndDoNotStopService) {
-  const Score score = score_simulation(
-      make_short_scenario("{at = '2m', kind = 'disk_fault', mode = 'full', hosts = [0, 0]},"
-                          "{at = '2m', kind = 'disk_fault', mode = 'error', hosts = [1, 1]},"
-                          "{at = '2m', kind = 'disk_fault', mode = 'stall', hosts = [2, 2]},"
-                          "{at = '2m', duration = '1s', kind = 'restart', mode = 'crash', disk = "
-                          "'corrupt', hosts = [3, 3]}"));
+  sim::Scenario scenario = make_short_scenario(
+      "{at = '2m', kind = 'disk_fault', mode = 'full', hosts = [0, 0]},"
+      "{at = '2m', kind = 'disk_fault', mode = 'error', hosts = [1, 1]},"
+      "{at = '2m', kind = 'disk_fault', mode = 'stall', hosts = [2, 2]},"
+      "{at = '2m', duration = '1s', kind = 'restart', mode = 'crash', disk = "
+      "'corrupt', hosts = [3, 3]}");
+  EXPECT_LT(score_simulation(scenario).fleet.availability, 1);
+  scenario.durable_ceiling = false;
+  const Score score = score_simulation(scenario);
   const std::map<std::string, std::int64_t> expected = {
       {"calibration_rejected", 1}, {"save_failed", 2}, {"save_stalled", 1}};
   EXPECT_EQ(score.alarms, expected);
@@ -277,7 +280,9 @@ TEST(WarmupTest, HasTwoIntactCalibrationsWheneverDiskIsRead) {
     const sim::Scenario scenario = make_test_scenario(events, "duration = '20m'\nwarmup = '5m'");
     for (const WarmHostState& state : run_warmup(scenario, {.hosts = sim::HostRange{0, 1}})) {
       sim::SimulatedDisk disk;
-      disk.restore_image(state.disk);
+      sim::DiskImage image = state.disk;
+      image.erase("ceiling");
+      disk.restore_image(image);
       EXPECT_EQ(CalibrationStore(disk).load_calibrations().generations.size(), 2);
     }
   }

@@ -2,16 +2,19 @@
 
 import collections
 import re
+import resource
 import shutil
 import signal
 import subprocess
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
 import curlew
 import pytest
 from curlew_daemon import Host, clear_fault, start_local_servers
-from programs import start_program, wait_until
+from namespaces import requires_mount_namespace, wrap_in_mounts
+from programs import build_command, run_program, start_program, wait_until
 
 
 @pytest.fixture(scope="module")
@@ -28,7 +31,7 @@ def get_saved_sequence(host: Host) -> int:
 def test_disk_faults_raise_alarms_and_stop_neither_time_nor_shutdown(
     tmp_path: Path, addresses: list[str]
 ) -> None:
-    host = Host(tmp_path, addresses, fault_path=tmp_path / "fault")
+    host = Host(tmp_path, addresses, "durable_ceiling = false", fault_path=tmp_path / "fault")
     with (tmp_path / "fault").open("wb", buffering=0) as fault_file:
 
         def set_fault(code: bytes) -> None:
@@ -62,6 +65,51 @@ def test_disk_faults_raise_alarms_and_stop_neither_time_nor_shutdown(
             host.wait_for_quorum()
 
 
+@pytest.mark.parametrize("fault", ["full disk", "no descriptor"])
+def test_answers_outlast_the_ceiling_of_the_last_calibration(
+    tmp_path: Path, addresses: list[str], fault: str
+) -> None:
+    host = Host(tmp_path, addresses, fault_path=tmp_path / "fault")
+    (tmp_path / "fault").write_text("0")
+    clock = curlew.Clock(host.runtime_directory)
+    with host.start_daemon() as daemon:
+        host.wait_for_rate()
+        if fault == "full disk":
+            (tmp_path / "fault").write_text("f")
+        else:
+            resource.prlimit(daemon.pid, resource.RLIMIT_NOFILE, (3, 3))
+        wait_until(lambda: "save_failed" in host.get_alarms(), "a failed save")
+        time.sleep(31)
+        assert clock.now()
+
+
+@pytest.mark.parametrize("fault", ["e", "s"], ids=["error", "stall"])
+def test_failed_disk_ends_the_answers_until_it_recovers(
+    tmp_path: Path, addresses: list[str], fault: str
+) -> None:
+    host = Host(tmp_path, addresses, fault_path=tmp_path / "fault")
+    (tmp_path / "fault").write_text("0")
+    clock = curlew.Clock(host.runtime_directory)
+    with host.start_daemon():
+        host.wait_for_rate()
+        (tmp_path / "fault").write_text(fault)
+        time.sleep(31)
+        assert not clock.now()
+        host.wait_for_status(limit="commit_wait")
+        clear_fault(tmp_path / "fault")
+        wait_until(clock.now, "an answer")
+
+
+@requires_mount_namespace
+@pytest.mark.parametrize("setting", ["", "durable_ceiling = false"])
+def test_check_config_reports_a_read_only_state_directory(tmp_path: Path, setting: str) -> None:
+    host = Host(tmp_path, ["192.0.2.1"], setting)
+    command = build_command("curlewctl", "check-config", host.config_path)
+    assert "not writable" not in run_program(*command).stderr
+    result = run_program(*wrap_in_mounts({tmp_path: tmp_path}, command))
+    assert ("is not writable (Read-only file system)" in result.stderr) == (setting == "")
+
+
 def test_stalled_load_does_not_prolong_the_answers_of_other_settings(
     tmp_path: Path, addresses: list[str]
 ) -> None:
@@ -83,7 +131,7 @@ def test_stalled_load_does_not_prolong_the_answers_of_other_settings(
 def test_load_that_exceeds_its_timeout_loses_neither_time_nor_the_calibration(
     tmp_path: Path, addresses: list[str], has_calibration: bool
 ) -> None:
-    host = Host(tmp_path, addresses, fault_path=tmp_path / "fault")
+    host = Host(tmp_path, addresses, "durable_ceiling = false", fault_path=tmp_path / "fault")
     saved = None
     if has_calibration:
         with host.start_daemon() as daemon:
@@ -111,7 +159,8 @@ class TracedSaves:
     """Restarts a daemon, and traces the calls on its state directory from SIGTERM on."""
 
     def __init__(self, directory: Path, addresses: list[str]) -> None:
-        self.host = Host(directory, addresses, 'history.enabled = false\nlog_level = "warn"')
+        settings = 'history.enabled = false\nlog_level = "warn"\ndurable_ceiling = false'
+        self.host = Host(directory, addresses, settings)
         self.durable_sequence = 0
         self.exit_code = 0
 

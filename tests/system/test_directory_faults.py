@@ -73,6 +73,7 @@ def test_calibration_on_a_disk_that_returns_is_loaded_and_not_replaced(host: Hos
 
 
 def test_stalled_state_directory_delays_the_start_only_until_the_timeout(host: Host) -> None:
+    host.config_path.write_text("durable_ceiling = false\n" + host.config_path.read_text())
     host.state_directory.mkdir(mode=0o700)
     with start_with_injection(host, host.state_directory, "%%stat:delay_enter=120s"):
         host.wait_for_quorum()

@@ -126,12 +126,9 @@ def test_previous_inline_reader_leaves_a_deleted_page_unless_it_has_the_first_li
             stdout=subprocess.PIPE,
         ) as process:
             readers = CheckedReaders(process)
-            with host.start_daemon() as daemon:
+            with host.start_daemon():
                 host.wait_for_rate()
                 readers.wait_for_answers()
-                # A kill during a commit would end the answers.
-                daemon.terminate()
-                daemon.wait(60)
             shutil.rmtree(host.runtime_directory)
             time.sleep(0.02)
             before = readers.check_totals()

@@ -1,3 +1,9 @@
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <system_error>
+
 #include "apps/curlewctl/advice/bound_advice.h"
 #include "apps/curlewctl/commands.h"
 #include "common/json.h"
@@ -90,11 +96,39 @@ void warn_of_reverse_names(const std::vector<ServerIdentity>& servers, DaemonCon
   }
 }
 
+/// The daemon's user may have other permissions than the caller, so only faults count that no user
+/// can avoid.
+void warn_of_unwritable_state(DaemonConfig& config) {
+  const auto find_error_number = [directory = config.state_directory] {
+    std::error_code error;
+    std::filesystem::path path = std::filesystem::absolute(directory, error) / ".";
+    while (::faccessat(AT_FDCWD, path.c_str(), W_OK, AT_EACCESS) != 0) {
+      if (errno != ENOENT || path == path.parent_path()) {
+        return errno;
+      }
+      path = path.parent_path();
+    }
+    return 0;
+  };
+  const int error_number =
+      call_until(std::chrono::steady_clock::now() + kNameCheckTimeout, find_error_number)
+          .value_or(ETIMEDOUT);
+  if (error_number != 0 && error_number != EACCES) {
+    config.warnings.push_back(fmt::format(
+        "state_dir {} is not writable ({}), so the host will have no answers unless "
+        "durable_ceiling = false",
+        config.state_directory.string(), std::generic_category().message(error_number)));
+  }
+}
+
 Result<int> check_config(const std::filesystem::path& path, const GlobalOptions& global) {
   CURLEW_ASSIGN_OR_RETURN(DaemonConfig config, load_daemon_config(path));
   const std::vector<ServerIdentity> resolved_servers = resolve_servers(config);
   warn_of_merged_votes(resolved_servers, config);
   warn_of_reverse_names(resolved_servers, config);
+  if (config.guards.requires_durable_ceiling) {
+    warn_of_unwritable_state(config);
+  }
   const std::size_t server_count = config.servers.size();
   const std::size_t vote_count = config.get_vote_count();
   const std::size_t max_liar_count = get_tolerated_liar_count(vote_count);

@@ -192,7 +192,8 @@ void HostFixture::deliver_events() {
   }
   host->handle_timer(read_counter());
   if (pending_save_ && !disk.is_stalled()) {
-    host->handle_save_result(store_->save_calibration(*std::exchange(pending_save_, std::nullopt)),
+    host->handle_save_result(store_->save_with_ceiling(*std::exchange(pending_save_, std::nullopt),
+                                                       settings.guards.requires_durable_ceiling),
                              read_counter());
   }
 }

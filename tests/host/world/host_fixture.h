@@ -48,6 +48,13 @@ class HostFixture : public testing::Test, public HostActions {
   /// Starts the daemon, on the existing page and disk.
   virtual void start_host();
   void kill_host();
+  /// Restarts a running host with `durable_ceiling = false`, and lets it replace its page.
+  void disable_durable_ceiling() {
+    settings.guards.requires_durable_ceiling = false;
+    kill_host();
+    start_host();
+    run_for(10s);
+  }
   void delete_runtime_files();
   /// Kills the host and lets `downtime` pass. The page and unsynced writes are lost.
   void reboot_machine(Duration downtime);

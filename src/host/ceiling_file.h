@@ -1,0 +1,35 @@
+#pragma once
+
+#include <cstddef>
+#include <vector>
+
+#include "common/file_system.h"
+#include "host/calibration.h"
+
+namespace curlew {
+
+/// Keeps the ceiling durable while no calibration can be written, as on a full disk or without a
+/// free descriptor. It has two preallocated slots, each for a calibration without servers or an
+/// estimator's state. Not thread-safe.
+class CeilingFile {
+ public:
+  /// `file_system` must outlive this object.
+  explicit CeilingFile(FileSystem& file_system) : file_system_(file_system) {}
+
+  /// If a slot is newer than all of `generations`, inserts it at their front, with what the newest
+  /// of them adds to it. Fails if the file exists and cannot be read.
+  [[nodiscard]] Result<> load_slots(std::vector<Calibration>& generations);
+
+  /// Allocates the file and keeps it open, unless that has been done.
+  [[nodiscard]] Result<> reserve_slots();
+
+  /// Durably overwrites the older slot with a part of `encoded_calibration`.
+  [[nodiscard]] Result<> save_ceiling(ByteView encoded_calibration);
+
+ private:
+  FileSystem& file_system_;
+  /// The other slot has the latest durable ceiling, if any does.
+  std::size_t next_slot_index_ = 0;
+};
+
+}  // namespace curlew
