@@ -13,7 +13,8 @@ a rule for PTP at a reload, another at a restart, and one for `route_floors`. Mo
 change of an address. It compares for equality, and on any difference replays the window, which only weakens, and gives the page a deadline.
 
 A replay can apply a delay, an error, a liar count or an envelope to an old exchange. It cannot tell whether the exchange had a MAC. Such settings are `ExchangeTerms`: *checks* that the exchange
-passed, and *assumptions* that it rests on. One rule covers them all: the old checks must imply the new ones, and the new assumptions the old ones. Otherwise the server loses its state, as if it were replaced.
+passed, and *assumptions* that it rests on. One rule covers them all: the old checks must imply the new ones, and the new assumptions the old ones. Otherwise the server's exchanges are retracted.
+A first version dropped its whole state, as if it were replaced. A model tester found that this [lost its shift margin](bug-correction-drops-shift-margins.md).
 
 | Question | Choice | Rejected |
 | --- | --- | --- |

@@ -18,23 +18,8 @@ HostSettings Host::State::complete_settings(HostSettings host_settings) {
   return host_settings;
 }
 
-StateIndexes Host::State::assign_servers(const std::vector<SavedServer>& previous_servers) {
-  return remove_invalid_states(
-      previous_servers,
-      identities.assign_servers(settings.make_identities(), settings.tolerated_liars));
-}
-
-StateIndexes Host::State::remove_invalid_states(const std::vector<SavedServer>& previous_servers,
-                                                StateIndexes state_indexes) {
-  const ServerMask invalidated_servers = find_invalidated_servers(
-      previous_servers, servers.save_servers(identities.get_servers()), state_indexes);
-  for (std::size_t index = 0; index < state_indexes.size(); ++index) {
-    if (invalidated_servers[index]) {
-      state_indexes[index].reset();
-      identities.discard_state(index);
-    }
-  }
-  return state_indexes;
+StateIndexes Host::State::assign_servers() {
+  return identities.assign_servers(settings.make_identities(), settings.tolerated_liars);
 }
 
 BoundAssumptions Host::State::make_assumptions(const HostSettings& settings,
@@ -46,7 +31,7 @@ BoundAssumptions Host::State::make_assumptions(const HostSettings& settings,
 
 void Host::State::change_identity(const auto& change) {
   const BoundAssumptions previous = get_assumptions();
-  const StateIndexes state_indexes = remove_invalid_states(previous.servers, change());
+  const StateIndexes state_indexes = change();
   if (previous.needs_reconfiguration(identities, state_indexes)) {
     timekeeper.reconfigure(settings, identities.get_votes(), state_indexes);
   }
@@ -86,11 +71,16 @@ bool Host::State::check_assumptions(const std::optional<BoundAssumptions>& of_bo
                                     const StateIndexes& state_indexes) {
   const BoundAssumptions current = get_assumptions();
   const bool has_other_settings = of_bound && !of_bound->has_same_settings(current);
+  const ServerMask invalidated_servers =
+      of_bound ? find_invalidated_servers(of_bound->servers, current.servers, state_indexes)
+               : ServerMask{};
   const bool has_lost_exchanges =
-      of_bound && !has_other_settings && !of_bound->keeps_all_exchanges(state_indexes);
+      of_bound && !has_other_settings &&
+      (invalidated_servers.any() || !of_bound->keeps_all_exchanges(state_indexes));
   if (has_other_settings || has_lost_exchanges) {
     save_scheduler.request_early_save();
-    timekeeper.apply_correction(settings, settings.envelope.exceeds(of_bound->envelope));
+    timekeeper.apply_correction(settings, settings.envelope.exceeds(of_bound->envelope),
+                                invalidated_servers);
   }
   // An inherited segment may rest on a server from which this bound has no exchange.
   const bool is_page_outdated =
@@ -141,7 +131,7 @@ void Host::reconfigure(const HostSettings& settings, CounterTicks now) {
   const HostSettings previous_settings =
       std::exchange(state.settings, State::complete_settings(settings));
   const bool has_new_server = state.servers.reconfigure(state.settings, previous.servers);
-  const StateIndexes state_indexes = state.assign_servers(previous.servers);
+  const StateIndexes state_indexes = state.assign_servers();
   const bool is_estimator_changed =
       previous.needs_reconfiguration(state.identities, state_indexes) ||
       settings.envelope != previous_settings.envelope ||

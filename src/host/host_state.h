@@ -85,11 +85,8 @@ struct Host::State {
 
   // Defined in host_reconfiguration.cpp.
   [[nodiscard]] static HostSettings complete_settings(HostSettings host_settings);
-  /// Gives `identities` the servers of `settings`, and calls remove_invalid_states().
-  StateIndexes assign_servers(const std::vector<SavedServer>& previous_servers);
-  /// Returns `state_indexes` without the results of find_invalidated_servers().
-  StateIndexes remove_invalid_states(const std::vector<SavedServer>& previous_servers,
-                                     StateIndexes state_indexes);
+  /// Gives `identities` the servers of `settings`.
+  StateIndexes assign_servers();
   [[nodiscard]] static BoundAssumptions make_assumptions(const HostSettings& settings,
                                                          const ServerSet& servers,
                                                          const ServerIdentities& identities);

@@ -83,9 +83,11 @@ class Timekeeper {
   /// Undoes the effect of the server's exchanges from `counter` on, or else ends the answers that
   /// may rest on them. The page changes at once.
   void retract_exchanges(std::size_t server_index, CounterTime counter);
-  /// Replays the bound under the declarations of `settings`, and reopens the leap vote. Call it
+  /// Replays the bound under the declarations of `settings` and without the exchanges of
+  /// `invalidated_servers`, which keep their shift margins, and reopens the leap vote. Call it
   /// after the states of the declarations are restored, and before start_withdrawal().
-  void apply_correction(const HostSettings& settings, bool is_envelope_wider);
+  void apply_correction(const HostSettings& settings, bool is_envelope_wider,
+                        ServerMask invalidated_servers);
 
   /// Whether there has been no bound since a contradiction, of this process or an earlier one.
   [[nodiscard]] bool is_contradicted() const { return is_contradicted_; }

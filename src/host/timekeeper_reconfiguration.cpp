@@ -70,9 +70,13 @@ void Timekeeper::retract_exchanges(std::size_t server_index, CounterTime counter
   }
 }
 
-void Timekeeper::apply_correction(const HostSettings& settings, bool is_envelope_wider) {
+void Timekeeper::apply_correction(const HostSettings& settings, bool is_envelope_wider,
+                                  ServerMask invalidated_servers) {
   Correction correction{.is_envelope_wider = is_envelope_wider};
   for (std::size_t index = 0; index < settings.servers.size(); ++index) {
+    if (invalidated_servers[index]) {
+      estimator_->retract_exchanges(index, {});
+    }
     const ServerSettings& server = settings.servers[index];
     correction.declarations.push_back(
         {declaration_monitor_.get_usable_delays(index), server.max_error, server.healthy_state});

@@ -1,6 +1,7 @@
 // The leap state across restarts, also if it was not saved.
 
 #include "host/leap_fixture.h"
+#include "support/open_bug.h"
 
 namespace curlew {
 namespace {
@@ -137,6 +138,19 @@ TEST_F(LeapSecondTest, UnsavedCancellationOfADeletedSecondOutlastsARestart) {
   run_for(1s);
   EXPECT_FALSE(get_status().pending_leap_time);
   run_for(1min);
+}
+
+TEST_F(LeapSecondTest, CorrectionKeepsADecisionThatRepliesHaveConfirmed) {
+  start_before_midnight(0);
+  run_for(4min);
+  stop_servers(6);
+  kill_host();
+  run_for(6s);
+  settings.servers[5].name = "new";
+  start_host();
+  run_for(10s);
+  EXPECT_OPEN_BUG(unanswered_probe_count, testing::Eq(0), testing::Eq(500),
+                  "journal/bug-leap-decision-outlasts-its-quorum.md");
 }
 
 enum class SettingsChange : std::uint8_t { kReload, kRestart, kKillAfterReload, kReboot };

@@ -98,6 +98,35 @@ TEST_P(SettingsCorrectionTest, SplitGroupKeepsOneVoteForItsEarlierLie) {
   EXPECT_EQ(unanswered_probe_count, 0);
 }
 
+TEST_P(SettingsCorrectionTest, ServerThatLosesItsExchangesKeepsItsShiftMargin) {
+  set_one_way_delay(400us);
+  synchronize_host();
+  set_server_errors(1, 300us);
+  run_for(5s);
+  ASSERT_GT(get_status().servers[0].diagnostics.shift_margin, 200us);
+  settings.is_relay = true;
+  apply_settings();
+  run_for(5s);
+  EXPECT_GT(get_status().servers[0].diagnostics.shift_margin, 200us);
+  EXPECT_EQ(unanswered_probe_count, 0);
+}
+
+TEST_P(SettingsCorrectionTest, AnswersResumeWhenTheMarginsOfAForgedTimeExpire) {
+  expected_error.reset();
+  set_server_errors(4, -5ms);
+  synchronize_host();
+  const SymmetricKey key{1, Bytes(kAes128KeySize, 7)};
+  set_server_keys({&key, 1});
+  set_server_errors(4, 0ms);
+  for (ServerSettings& server : std::span(settings.servers).first(4)) {
+    server.association.key = key;
+  }
+  apply_settings();
+  run_for(1500ms);
+  expected_error = 0s;
+  EXPECT_LT(run_until_answer(), 185s);
+}
+
 TEST_P(SettingsCorrectionTest, LoweredLiarCountKeepsTheCorrection) {
   settings.tolerated_liars = 1;
   expected_error.reset();

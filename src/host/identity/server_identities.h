@@ -38,12 +38,6 @@ class ServerIdentities {
   /// Moves a silent server to its next address. It keeps its state, as after a change of route.
   [[nodiscard]] StateIndexes select_next_address(std::size_t server_index);
 
-  /// Records that the estimator has no state at `server_index`.
-  void discard_state(std::size_t server_index) {
-    servers_[server_index].path_address.clear();
-    confirmed_servers_.reset(server_index);
-  }
-
   /// Call it before the estimator gets an exchange of a server that is no duplicate.
   void record_exchange(std::size_t server_index, CounterTime now);
 
