@@ -161,6 +161,8 @@ void NtsClient::request_renewal() {
     protector_->set_renewal_time(UnixTime{});
   }
   needs_new_keys_ = true;
+  // An entry that is not polled has only an old time, which precedes any new certificate.
+  last_server_time_.reset();
 }
 
 const NtsSession* NtsClient::get_session() const {

@@ -80,7 +80,8 @@ class NtsClient {
   bool is_target_silent_ = false;
   std::uint64_t session_count_ = 0;
   std::uint64_t unanswered_count_ = 0;
-  /// Of the current session's latest authentic reply with a time, unless that reply was rejected.
+  /// Of the current session's latest authentic reply with a time, unless that reply was rejected
+  /// or request_renewal() was called since.
   std::optional<UnixTime> last_server_time_;
   SteadyTime first_unanswered_time_;
   SteadyTime next_attempt_time_;

@@ -145,6 +145,16 @@ TEST_F(NtsClientTest, KeepsWorkingKeysUntilTheNextCertificateIsValid) {
   EXPECT_EQ(client_.get_error(), "");
 }
 
+TEST_F(NtsClientTest, RequestedRenewalAcceptsACertificateThatIsNewerThanTheLastReply) {
+  run_exchanges(2);
+  next_session_->validity.not_before = kTestTime + 1h;
+  client_.request_renewal();
+  // A duplicate entry sends no requests.
+  std::ignore = client_.prepare_request(now_ + 1h);
+  ASSERT_TRUE(client_.get_worker().wait_until_idle(SteadyTime::max()));
+  EXPECT_EQ(client_.prepare_request(now_ + 1h)->validity.not_before, kTestTime + 1h);
+}
+
 TEST_F(NtsClientTest, ReplayedReplyDoesNotEndASilenceOrAddCookies) {
   run_exchanges(2);
   const Bytes reply = server_.answer_request(make_request());
