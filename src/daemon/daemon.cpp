@@ -128,8 +128,7 @@ void Daemon::start_host(const LoadedCalibrations& calibrations) {
 }
 
 void Daemon::restart_host(const LoadedCalibrations& calibrations) {
-  log_.write_line(LogLevel::kWarn,
-                  "the calibration load ended after its timeout; resuming from it");
+  log_.write_line(LogLevel::kWarn, "a calibration was loaded after the start; resuming from it");
   const HostStatus host_status = host_->get_status(read_event_counter());
   earlier_contradiction_count_ += host_status.contradiction_count;
   for (Alarm alarm : host_status.active_alarms) {

@@ -5,6 +5,17 @@
 #include "common/duration_text.h"
 
 namespace curlew {
+namespace {
+
+/// Returns whether the same machine saved `calibration` before `reference`, or in another boot.
+bool is_earlier_save(const Calibration& calibration, const Calibration& reference) {
+  const CounterIdentity& identity = calibration.counter_identity;
+  return identity.machine_id == reference.counter_identity.machine_id &&
+         (identity.boot_id != reference.counter_identity.boot_id ||
+          calibration.saved_counter < reference.saved_counter);
+}
+
+}  // namespace
 
 StateStorage::StateStorage(std::filesystem::path directory, std::unique_ptr<FileSystem> file_system,
                            DirectoryLock& lock, CompletionQueue& completions)
@@ -29,6 +40,7 @@ Result<> StateStorage::start_load() {
 
 LoadedCalibrations StateStorage::load_calibrations(SteadyTime deadline,
                                                    LateLoadHandler handle_late_load) {
+  handle_replacement_ = handle_late_load;
   // The load has ended also if a later task is stalled.
   const bool is_idle = worker_.wait_until_idle(deadline);
   if (has_loaded_) {
@@ -65,9 +77,36 @@ Result<> StateStorage::prepare_directory() {
   if (loaded_.generations.empty() && is_disk_fault(loaded_.read_error_number)) {
     return make_failure("{}", loaded_.errors.front());
   }
+  if (loaded_.generations.empty()) {
+    empty_lock_count_ = lock_.get_lock_count();
+  }
   has_loaded_ = true;
   completions_.post_completion([this] { finish_late_load(); });
   return {};
+}
+
+Result<bool> StateStorage::load_replaced_directory(ByteView encoded_calibration) {
+  if (!first_save_) {
+    first_save_ = decode_calibration(encoded_calibration).value_or(Calibration{});
+  }
+  if (!empty_lock_count_) {
+    return false;
+  }
+  CURLEW_RETURN_IF_ERROR(lock_.acquire_lock());
+  if (empty_lock_count_ == lock_.get_lock_count()) {
+    return false;
+  }
+  LoadedCalibrations loaded = store_.load_calibrations();
+  if (loaded.generations.empty() && is_disk_fault(loaded.read_error_number)) {
+    return make_failure("{}", loaded.errors.front());
+  }
+  if (loaded.generations.empty() || !is_earlier_save(loaded.generations.front(), *first_save_)) {
+    empty_lock_count_ = lock_.get_lock_count();
+    return false;
+  }
+  empty_lock_count_.reset();
+  completions_.post_completion([this, loaded = std::move(loaded)] { handle_replacement_(loaded); });
+  return true;
 }
 
 void StateStorage::finish_late_load() {
@@ -84,6 +123,13 @@ void StateStorage::start_save(ByteView encoded_calibration, bool needs_ceiling,
   };
   const bool precedes_load = handle_late_load_ != nullptr;
   const Result<> posted = worker_.post_task([=, this] {
+    const Result<bool> is_cancelled = load_replaced_directory(encoded_calibration);
+    if (!is_cancelled) {
+      post_result({Result<>{tl::unexpected(is_cancelled.error())}});
+    }
+    if (is_cancelled.value_or(true)) {
+      return;
+    }
     const Result<> prepared = prepare_directory();
     if (!prepared || !precedes_load || !has_calibration_file_) {
       post_result(prepared ? store_.save_with_ceiling(encoded_calibration, needs_ceiling)

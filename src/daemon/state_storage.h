@@ -2,9 +2,11 @@
 
 #include <atomic>
 #include <chrono>
+#include <cstdint>
 #include <filesystem>
 #include <functional>
 #include <memory>
+#include <optional>
 
 #include "host/calibration_store.h"
 #include "platform/directory_lock.h"
@@ -29,7 +31,8 @@ class StateStorage {
   /// Blocks until `deadline` at most. If the load has not ended then, or has met a disk
   /// fault, returns an error and no generation, and no save precedes the load. If that load finds
   /// a file, the pending save is cancelled without a result, and a completion calls
-  /// `handle_late_load`.
+  /// `handle_late_load`. So does a save that finds an earlier daemon's calibration in a replaced
+  /// directory, if none has been loaded.
   [[nodiscard]] LoadedCalibrations load_calibrations(SteadyTime deadline,
                                                      LateLoadHandler handle_late_load);
 
@@ -52,6 +55,8 @@ class StateStorage {
   /// Runs on the worker. Locks the directory, and loads it unless that has been done.
   [[nodiscard]] Result<> prepare_directory();
   void finish_late_load();
+  /// Runs on the worker before each save. Returns whether a late load cancels that save.
+  [[nodiscard]] Result<bool> load_replaced_directory(ByteView encoded_calibration);
 
   std::filesystem::path directory_;
   DirectoryLock& lock_;
@@ -64,6 +69,11 @@ class StateStorage {
   std::atomic<bool> has_calibration_file_ = false;
   /// Set while the host runs without the result of the load.
   LateLoadHandler handle_late_load_;
+  LateLoadHandler handle_replacement_;
+  /// The lock count of the last load, while no load has found a calibration. Belongs to the worker.
+  std::optional<std::uint64_t> empty_lock_count_;
+  /// Distinguishes this daemon's saves from earlier ones. Belongs to the worker.
+  std::optional<Calibration> first_save_;
   Worker worker_{Worker::ThreadLifetime::kUntilDestruction};
 };
 

@@ -199,6 +199,7 @@ Result<> DirectoryLock::take_locks() {
     CURLEW_RETURN_IF_ERROR(sync_parent_directories(directory_));
   }
   locked_file_ = {attributes.st_dev, attributes.st_ino};
+  ++lock_count_;
   file_ = std::move(file);
   mount_root_.reset();
   mount_root_ = path_lock.take_lock();

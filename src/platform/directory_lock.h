@@ -32,6 +32,9 @@ class DirectoryLock {
   /// continues in the background.
   [[nodiscard]] Result<> acquire_lock(SteadyTime deadline = SteadyTime::max());
 
+  /// Increases when acquire_lock() locks a replacement. Call it only after that has succeeded.
+  [[nodiscard]] std::uint64_t get_lock_count() const { return lock_count_; }
+
  private:
   [[nodiscard]] Result<> wait_for_worker(SteadyTime deadline);
   /// Runs on `worker_`.
@@ -44,6 +47,7 @@ class DirectoryLock {
   std::filesystem::path lock_path_;
   // The members below belong to `worker_` while it is busy, and the descriptors always do.
   std::optional<FileIdentity> locked_file_;
+  std::uint64_t lock_count_ = 0;
   FileDescriptor file_;
   FileDescriptor mount_root_;
   Result<> result_;

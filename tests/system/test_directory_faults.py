@@ -57,6 +57,14 @@ def save_calibration(host: Host) -> object:
     return host.query_json("status")["saved_calibration"]
 
 
+def replace_state_directory(host: Host, daemon: subprocess.Popen[str], source: Path) -> None:
+    """Replaces the directory between two saves, as atomically for the daemon as a mount does."""
+    wait_until(lambda: host.query_json("status")["saved_calibration"], "a completed save")
+    with pause_processes([daemon.pid]):
+        host.state_directory.rename(host.state_directory.with_name("replaced"))
+        source.rename(host.state_directory)
+
+
 @pytest.mark.parametrize("error", ["ENOSPC", "EROFS", "EIO"])
 def test_first_start_serves_time_until_the_state_directory_can_be_created(
     host: Host, error: str
@@ -70,6 +78,29 @@ def test_calibration_on_a_disk_that_returns_is_loaded_and_not_replaced(host: Hos
     saved = save_calibration(host)
     with start_with_injection(host, host.state_directory, "flock:error=EIO:when=1..2") as daemon:
         host.wait_for_status(process_id=daemon.pid, loaded_calibration=saved, state="serving")
+
+
+def test_calibration_in_a_late_state_directory_is_loaded_and_not_replaced(host: Host) -> None:
+    saved = save_calibration(host)
+    disk_directory = host.state_directory.rename(host.state_directory.with_name("disk"))
+    with host.start_daemon() as daemon:
+        wait_until((host.state_directory / "calibration").exists, "a save")
+        replace_state_directory(host, daemon, disk_directory)
+        host.wait_for_status(process_id=daemon.pid, loaded_calibration=saved, state="serving")
+
+
+def test_daemon_does_not_resume_from_a_backup_of_its_own_save(host: Host) -> None:
+    backup_directory = host.state_directory.with_name("backup")
+    with host.start_daemon() as daemon:
+        wait_until((host.state_directory / "calibration").exists, "a save")
+        with pause_processes([daemon.pid]):
+            shutil.copytree(host.state_directory, backup_directory)
+        (backup_directory / "calibration.old").unlink(missing_ok=True)
+        replace_state_directory(host, daemon, backup_directory)
+        wait_until((host.state_directory / "calibration.old").exists, "a save in the backup")
+        daemon.terminate()
+        assert daemon.wait(60) == 0
+    assert host.query_json("status")["loaded_calibration"] is None
 
 
 def test_stalled_state_directory_delays_the_start_only_until_the_timeout(host: Host) -> None:

@@ -1,0 +1,10 @@
+# A state directory that arrived after the start lost its calibration
+
+- **Found by** a model tester of the unit without `StateDirectory=`. The daemon of 0.6.0 has the same fault outside its unit.
+- **Showed as** both saved copies overwritten within 20 s of a late mount, without a load or an alarm.
+- **Cause.** The daemon locked a replaced directory again, but loaded only once.
+- **Fix.** While no load has found a calibration, the first save into a replacement loads it first. If this machine saved it before this daemon's first save, the host resumes from it.
+  A backup of the daemon's own save is older than its state, and is overwritten.
+- **Limits.** A daemon that was restarted in the mount point has loaded a calibration, and keeps it. Answers before the mount do not respect the disk's ceiling, and their history stays under the mount.
+  [The unit](unit-state-directory.md) prevents all of that by requiring the mount.
+- **Tests.** `test_calibration_in_a_late_state_directory_is_loaded_and_not_replaced` and `test_daemon_does_not_resume_from_a_backup_of_its_own_save`.
