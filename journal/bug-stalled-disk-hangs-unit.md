@@ -1,7 +1,8 @@
-# Under its unit, the daemon did not restart on a stalled disk
+# Under its unit, the daemon does not restart while `/var/lib` is stalled (open)
 
 - **Found by** a model tester of 0.6.0.
-- **Showed as** no new daemon for 361 s after a restart, or for the whole stall after a kill, so that the holdover ended.
-- **Cause.** systemd waited for a process whose storage thread was blocked, and then for its own write for `StateDirectory=`.
-- **Fix.** [The unit's invariant](unit-state-directory.md).
-- **Test.** `test_daemon_restarts_while_its_disk_is_stalled`.
+- **Shows as** no new daemon until the stall ends, so that the holdover can end. In 0.6.0, a stall of only `/var/lib/curlew` also delayed a restart by 361 s, and one after a kill for the whole stall.
+- **Cause.** systemd waited for a process whose storage thread was blocked. For `StateDirectory=`, it still calls `mkdir` in `/var/lib` before each command.
+- **Partial fix.** [A watchdog and a short stop timeout](unit-state-directory.md) restart the daemon if the state directory is a file system of its own.
+- **Attempt.** A unit without `StateDirectory=` restarted in both cases, but gave wrong answers after a failed mount, so [it was undone](unit-state-directory.md#what-failed).
+- **Test.** `test_daemon_restarts_while_its_disk_is_stalled`, whose case `/var/lib` is an expected failure.

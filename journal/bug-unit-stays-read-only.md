@@ -1,9 +1,9 @@
-# A unit that started on a read-only mount did not save after the repair
+# The unit does not save after some repairs of its state directory (open)
 
 - **Found by** the model tester of the operator's tools, with systemd in namespaces.
-- **Showed as** `save_failed`, and no new calibration or history until the next restart, although the state directory was remounted
-  writable. A state directory that was moved away and restored had the same effect.
-- **Cause.** The unit's mount namespace copies the mount's read-only flag at the start, and a remount does not propagate. Its only writable mount followed the moved directory.
-- **Fix.** [The unit's invariant](unit-state-directory.md).
-- **Tests.** `test_daemon_saves_after_a_read_only_start` and `test_daemon_saves_into_a_replaced_directory`, under systemd. They replace an expected failure
-  that ran without the unit, and expected the daemon to exit.
+- **Shows as** `save_failed`, and no new calibration or history until `systemctl restart curlewd`. The directory was moved away and replaced, or was read-only at the start
+  and has since been remounted.
+- **Cause.** The unit's only writable mount follows the moved directory. Its mount namespace copies the read-only flag at the start, and a remount does not propagate.
+- **Partial fix.** [The unit clears that copy](unit-state-directory.md) if the file system itself is read-only and has one mount. With several mounts, the flag may be the operator's.
+- **Attempt.** A writable `/var/lib`, and clearing the flag always, fixed both. That widened the sandbox and wrote through a read-only bind mount, so [it was undone](unit-state-directory.md#what-failed).
+- **Tests.** `test_daemon_saves_after_a_read_only_start`, and the expected failures `test_daemon_saves_into_a_replaced_directory` and `test_daemon_saves_after_the_remount_of_a_bind_mount`.

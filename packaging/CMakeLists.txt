@@ -51,8 +51,6 @@ foreach(unit curlewd curlew-metrics curlew-publish curlew-relay curlew-server cu
   configure_file(systemd/${unit}.service.in ${unit}.service @ONLY)
   install(FILES ${CMAKE_CURRENT_BINARY_DIR}/${unit}.service DESTINATION lib/systemd/system)
 endforeach()
-install(FILES systemd/state-mount.conf DESTINATION lib/systemd/system/var-lib-curlew.mount.d
-        RENAME curlew.conf)
 install(FILES systemd/sysusers.conf DESTINATION lib/sysusers.d RENAME curlew.conf)
 install(FILES systemd/udev.rules DESTINATION lib/udev/rules.d RENAME 60-curlew.rules)
 
