@@ -1,6 +1,7 @@
 # A restarted `dumpcap` hid a missing file
 
-**Status:** The fix was removed by [the checked merge](checked-merge.md), which checks only consecutive numbers.
+**Status:** The fix was removed by [the checked merge](checked-merge.md), which checks only consecutive numbers. The merge now also warns if a file continues
+no run, in the order of the first packets. The test is `test_other_run_of_dumpcap_does_not_hide_a_missing_file`.
 
 **Found by:** the model tester of the clients.
 

@@ -26,6 +26,7 @@ class FileIndexer {
 
   [[nodiscard]] std::vector<FoundLoss> take_losses() { return std::exchange(losses_, {}); }
   [[nodiscard]] LocalStampFile& get_file() { return file_; }
+  [[nodiscard]] const LocalStampFile& get_file() const { return file_; }
 
  private:
   FileIndexer(LocalStampFile file, const stamp_format::BlockHeader& previous)

@@ -222,7 +222,13 @@ bool WriterFollower::needs_more_evidence(const IndexUpdate& update) const {
   if (!indexer_ && update.host_watermark_ns == kNoTimeNs) {
     return true;  // The gap may extend to the current time, which is unknown.
   }
-  return next == nullptr && indexer_ && !uses_lock_ && !has_timed_out(update, position_);
+  if (next != nullptr || !indexer_ || uses_lock_) {
+    return false;
+  }
+  const std::uint64_t boot_key =
+      stamp_format::compute_boot_key(indexer_->get_file().get_file().header.boot_id);
+  const bool is_of_other_boot = boot_key != 0 && update.boot_key != 0 && boot_key != update.boot_key;
+  return !is_of_other_boot && !has_timed_out(update, position_);
 }
 
 bool WriterFollower::skips_to_next_file(const IndexUpdate& update) const {
