@@ -39,13 +39,19 @@ An empty registration means a writer of 0.6.0, whose missing file is a loss. A n
 | Any file is moved away and restored | Not allowed at the end | 30 of 30 |
 | Removal, truncation, damage, failed syncs, refusals | Allowed | 24 of 30 |
 
-SEEDS `CURLEW_MODEL_SEED_COUNT` sets their number. The model found two defects of the new code: a restored file with no further block kept its loss, and a rotation appended to a truncated file.
+10,002 seeds pass; `CURLEW_MODEL_SEED_COUNT` sets their number. The model found three defects of the new code: a restored file with no further block kept its loss, a rotation appended to a truncated file,
+and a file of an earlier boot counted as possibly alive. A run of 8 hosts on ext4 images, with 123 faults in 150 s, had no violation in the stream and no gap from a power loss.
 
 ## Cost
 
 Against 45846d31, at 2 million events a second for 8 s with a file every 2 s and a running publisher. Four alternating runs on a loaded machine; median and range.
 
-COSTS
+| | 0.6.0 | Now |
+| --- | --- | --- |
+| `append_event` | 38.0 ns (36.0 to 42.6) | 36.9 ns (34.4 to 39.8) |
+| CPU time of the application | 1.48 s (1.46 to 1.61) | 1.52 s (1.41 to 1.60) |
+| `close_file` | 5.8 ms (4.2 to 12.4) | 7.4 ms (5.9 to 20.0) |
+| CPU time of the publisher in 10 s | 61 ms (59 to 70) | 68 ms (65 to 71) |
 
 A busy writer has two syncs every 0.5 s instead of one, and one more for each file. It holds one more descriptor. The listing has the same two syncs, and one more rename.
 A failed writer stops its host's watermark until it is closed, which the manual already said.

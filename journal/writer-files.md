@@ -24,4 +24,4 @@ Up to 20 ms of events from before a suspend can be dated after it.
 
 ## Cost
 
-`append_event` is unchanged at 33 ns; [the host's completeness](host-completeness.md#cost) has the measurement. A kill during the wait for an estimate loses the unflushed events of that wait.
+`append_event` costs the same; [the host's completeness](host-completeness.md#cost) has the measurement. A kill during the wait for an estimate loses the unflushed events of that wait.

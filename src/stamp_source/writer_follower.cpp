@@ -227,7 +227,8 @@ bool WriterFollower::needs_more_evidence(const IndexUpdate& update) const {
   }
   const std::uint64_t boot_key =
       stamp_format::compute_boot_key(indexer_->get_file().get_file().header.boot_id);
-  const bool is_of_other_boot = boot_key != 0 && update.boot_key != 0 && boot_key != update.boot_key;
+  const bool is_of_other_boot =
+      boot_key != 0 && update.boot_key != 0 && boot_key != update.boot_key;
   return !is_of_other_boot && !has_timed_out(update, position_);
 }
 
