@@ -31,7 +31,9 @@ A window of 3 minutes in place of 30 s left 3 of the 4, and a quorum of 90 s lef
 The rule allows for these and for nothing else. The allowance for the second reads the host's diagnostics, so it is capped: an estimator that gave every honest path a margin would still fail.
 A planted widening by a quarter fails the rule in `EstimatorThatLiarsWidenBreaksThePromise`.
 
-**Not built.** A third estimator with the liars' replies made truthful would be the exact control for the second effect only while the lie is small, and would triple the cost. Detecting a shift with the rate limits of that
+**Later.** [Margins from a server's own exchanges](own-exchange-margins.md) removed the second effect, and the third had been closed before. Both allowances are deleted, and only the 10% over 30 s remain.
+
+**Not built then.** A third estimator with the liars' replies made truthful would be the exact control for the second effect only while the lie is small, and would triple the cost. Detecting a shift with the rate limits of that
 server's own exchanges would remove the effect itself.
 
 **Cost.** The wrapper must override every virtual function of `Estimator`. `SecondEstimatorChangesNoAnswer` compares a run with and without it.

@@ -4,14 +4,12 @@
 #include <array>
 #include <chrono>
 #include <cmath>
-#include <limits>
 #include <tuple>
 #include <type_traits>
 #include <utility>
 #include <vector>
 
 #include "bench/sim/liar_counter.h"
-#include "estimator/vote_map.h"
 
 namespace curlew {
 namespace {
@@ -25,11 +23,6 @@ constexpr Duration kWidthWindow = 30s;
 /// The page rounds each end outward.
 constexpr Duration kPageRoundingTolerance = 1us;
 constexpr double kWidthTolerance = 1.1;
-
-/// Requires a source with an interval.
-Duration get_voting_width(const SourceDiagnostics& source) {
-  return *source.latest - *source.earliest + source.shift_margin;
-}
 
 }  // namespace
 
@@ -61,7 +54,7 @@ class HonestBound::EstimatorPair final : public Estimator {
     const std::optional<Estimate> honest = honest_ ? honest_->update_estimate(now) : std::nullopt;
     owner_.latest_bound_.reset();
     if (estimate && honest && has_full_quorum()) {
-      owner_.latest_bound_ = add_allowances(honest->proved_bound, estimate->proved_bound);
+      owner_.latest_bound_ = honest->proved_bound;
     }
     return estimate;
   }
@@ -145,44 +138,6 @@ class HonestBound::EstimatorPair final : public Estimator {
     const std::size_t reply_count = std::ranges::count_if(
         reply_deadlines_, [this](sim::ScenarioTime deadline) { return owner_.now_ < deadline; });
     return reply_count + settings_.get_liar_count() >= settings_.get_vote_count();
-  }
-
-  /// Widens `honest_bound` by the two effects that further servers may have even if they are
-  /// honest. They narrow the rate limits, so the host can see a shift of an honest path that the
-  /// second estimator misses; that counts for at most half of the width. And their own shifts can
-  /// make the host drop its previous bound, which leaves it with the honest servers' current
-  /// limits.
-  Bound add_allowances(Bound honest_bound, const Bound& bound) const {
-    const Duration honest_width = honest_bound.latest - honest_bound.earliest;
-    if (bound.latest - bound.earliest <= honest_width) {
-      return honest_bound;
-    }
-    const auto sources = estimator_->get_diagnostics(bound.counter).sources;
-    const auto honest_sources = honest_->get_diagnostics(bound.counter).sources;
-    Duration missed{};
-    for (std::size_t index = 0; index < sources.size(); ++index) {
-      if (sources[index].earliest && honest_sources[index].earliest) {
-        missed = std::max(
-            missed, get_voting_width(sources[index]) - get_voting_width(honest_sources[index]));
-      }
-    }
-    const Duration width = std::max(honest_width, vote_on_width(honest_sources, bound.earliest));
-    honest_bound.latest = honest_bound.earliest + width + std::min(missed, width / 2);
-    return honest_bound;
-  }
-
-  /// Returns zero if `sources` have no quorum. `origin` is any time near their limits.
-  Duration vote_on_width(std::span<const SourceDiagnostics> sources, UnixTime origin) const {
-    const auto vote_on_end = [&](std::optional<UnixTime> SourceDiagnostics::*end, int sign) {
-      return VoteMap(settings_).find_honest_limit([&](std::size_t index) {
-        const std::optional<UnixTime>& limit = sources[index].*end;
-        return limit ? to_nanoseconds(sign * (*limit - origin) + sources[index].shift_margin)
-                     : std::numeric_limits<double>::infinity();
-      });
-    };
-    const double width_ns =
-        vote_on_end(&SourceDiagnostics::latest, 1) + vote_on_end(&SourceDiagnostics::earliest, -1);
-    return std::isinf(width_ns) ? Duration{} : round_to_duration(width_ns);
   }
 
   void copy_state(CounterTime now) {
