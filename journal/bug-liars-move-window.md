@@ -16,4 +16,7 @@
 A compaction of a window that does not move now keeps its lookahead. A longer one narrowed the first drift limits, which emptied a liar's limits and so removed the vote that had justified the last move: 3 of 1,500 seeds of `LiarSilenceTest` went from 30 ms to 0.8 s or more.
 Moves of 2% add up: beside fast liars, the slow polls' interval is up to 10% wider than with their silence. A limit of 1% gave 7%, but lengthened the window of 5 s polls.
 
+The width after a move includes 4 s of growth. With 22 s, hosts with four replying servers kept their rate limits after each gap, while two further servers forced the move: 75 of 10,000 swarm scenarios and a saved one then [failed the `liars` rule](bug-liars-widen-bound-briefly.md).
+With 0 s, liars left rate limits so wide that 4 of 1,500 seeds of `LiarSilenceTest` were at least 13 times too wide. With 4 s one of them fails, by 0.2 us of 48 ms.
+
 **Cost.** With at most 2f replying servers and an interval over about 1 ms, old exchanges can affect the bound for as long as in a holdover. With six replying servers at one poll interval, nothing changes.

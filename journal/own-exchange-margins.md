@@ -58,7 +58,8 @@ It compares the widths and the declarations, and checks true time under short tu
 | No free movement for relays at all | An honest relay got a margin of 61 us when one end narrowed after the other had aged. It may now use what its opposite end had already moved. |
 
 The limits that are used are the proved ones at polls under 2 s. At slower polls, slopes over 12 s or more also assume a constant route, inside the proved limits, and three shifts in one direction discard that assumption.
-Six consecutive shifts in one direction show that even the proved limits were learned from a lie. The server then learns them again, and does not vote for 3 minutes.
+Six consecutive shifts in one direction that add up to twice the round trip show that even the proved limits were learned from a lie. The server then learns them again, and does not vote for 3 minutes.
+Without the condition on their sum, a two-way detour in the first seconds silenced all six honest servers (`ClonedCalibrationTest`).
 
 A first exchange behind a queue shows only a part of a lie. The next four now add what the same limit moves further, which removed the last visible trace.
 

@@ -75,6 +75,10 @@ class HonestBound::EstimatorPair final : public Estimator {
     call_both([](Estimator& estimator) { estimator.discard_bound(); });
   }
 
+  void handle_time_scale_step() override {
+    call_both([](Estimator& estimator) { estimator.handle_time_scale_step(); });
+  }
+
   bool reconfigure(const EstimatorSettings& settings, const StateIndexes& state_indexes) override {
     settings_ = settings;
     return call_both(

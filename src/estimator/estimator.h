@@ -128,6 +128,10 @@ class Estimator {
   /// stays, unless the next exchanges show a jump.
   virtual void discard_bound() { handle_counter_discontinuity(); }
 
+  /// Starts a new bound after a possible leap second. What the estimator knows about liars stays,
+  /// but no earlier time does.
+  virtual void handle_time_scale_step() { handle_counter_discontinuity(); }
+
   /// Applies `settings`, and keeps everything about the servers in `state_indexes`, which has an
   /// element for each server. Returns false, with no effect, if the estimator must be replaced.
   [[nodiscard]] virtual bool reconfigure(const EstimatorSettings& /*settings*/,

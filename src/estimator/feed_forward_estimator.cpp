@@ -90,6 +90,11 @@ class FeedForwardEstimator final : public Estimator {
     handle_lost_bound();
   }
 
+  void handle_time_scale_step() override {
+    bound_estimator_.handle_time_scale_step();
+    handle_lost_bound();
+  }
+
   bool reconfigure(const EstimatorSettings& settings, const StateIndexes& state_indexes) override {
     const bool has_same_mode = settings.route_floors.mode == settings_.route_floors.mode;
     settings_ = settings;

@@ -52,7 +52,7 @@ void Timekeeper::update_page() {
   if (!leap_tracker_.update_state(*estimate, now_)) {
     // The host's own bound would side with the servers that ignore a leap second.
     invalidate_saved_bound();
-    estimator_->handle_counter_discontinuity();
+    estimator_->handle_time_scale_step();
     declaration_monitor_.forget_proved_bound();
     withhold_time(ServiceLimit::kLeapSecond);
     return;

@@ -114,6 +114,34 @@ TEST_F(MissingMarginTest, HourOfAlternatingStepsDoesNotHideTheNextOne) {
   });
 }
 
+TEST_F(MissingMarginTest, MarginsOutlastAnUndecidedMonthEndAndALeapSecondGetsNone) {
+  for (const Duration leap : {0s, 1s, -1s}) {
+    paths[2].server_error = paths[3].server_error = 0us;
+    run_for(10min);
+    paths[2].server_error = 280us;
+    run_for(10s);
+    estimator->handle_time_scale_step();
+    true_time += leap;
+    paths[3].server_error = 280us;
+    run_for(3s);
+    const std::vector<SourceDiagnostics> sources = get_diagnostics().sources;
+    for (std::size_t index = 0; index < sources.size(); ++index) {
+      EXPECT_NEAR(to_microseconds(sources[index].shift_margin),
+                  to_microseconds(paths[index].server_error), 30)
+          << index;
+    }
+  }
+}
+
+TEST_F(MissingMarginTest, ServerThatRampedFromTheStartVotesAgainAfterALiarWindow) {
+  run_for(2min, [this] { paths[kNextLiarIndex].server_error += 200us; });
+  paths[kNextLiarIndex].server_error = 0us;
+  run_for(1min);
+  EXPECT_GT(get_diagnostics().sources[kNextLiarIndex].shift_margin, 1s);
+  run_for(3min);
+  EXPECT_EQ(get_diagnostics().sources[kNextLiarIndex].shift_margin, 0s);
+}
+
 TEST_F(MissingMarginTest, JumpOfAClaimedRelayWithinTwiceItsRootDistanceKeepsTrueTime) {
   set_delay(kNextLiarIndex, 20us);
   paths[kNextLiarIndex].is_relay = true;

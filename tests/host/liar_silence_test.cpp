@@ -237,6 +237,32 @@ TEST_P(LiarSilenceTest, VisibleLiesInShortTurnsNeverMoveTheBound) {
   EXPECT_TRUE(lying.read_clock().has_time());
 }
 
+using MonthEndLiarTest = HostFixture;
+
+TEST_F(MonthEndLiarTest, OutageAtAMonthEndKeepsTheShiftMargins) {
+  true_time = std::chrono::sys_days{std::chrono::year{2027} / 2 / 1} - 140s;
+  synchronize_host();
+  set_server_errors(2, 150us);
+  run_for(10s);
+  const auto set_reachable = [this](std::size_t server_count) {
+    for (std::size_t index = 0; index < servers.size(); ++index) {
+      servers[index].is_reachable = index < server_count;
+    }
+  };
+  set_reachable(0);
+  run_for(20s);
+  ASSERT_FALSE(read_clock().has_time());
+  set_reachable(3);
+  run_for(3s);
+  // The first two fall silent, and a third one starts to lie during a gap in its replies.
+  set_server_errors(6, 0s);
+  set_reachable(6);
+  servers[0].is_reachable = servers[1].is_reachable = false;
+  servers[3].server_error = 150us;
+  run_for(10s);
+  EXPECT_TRUE(read_clock().has_time());
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, LiarSilenceTest, testing::Range(0, 120));
 // With these seeds, the liars reach the window's compaction and the check for a jump.
 INSTANTIATE_TEST_SUITE_P(RareCases, LiarSilenceTest, testing::Values(277, 352, 715, 1069, 1359));

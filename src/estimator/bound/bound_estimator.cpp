@@ -270,6 +270,12 @@ void BoundEstimator::discard_bound() {
   window_.reset();
 }
 
+void BoundEstimator::handle_time_scale_step() {
+  window_.reset();
+  previous_bound_.reset();
+  std::ranges::for_each(monitors_, &SourceMonitor::permit_time_scale_step);
+}
+
 void BoundEstimator::keep_previous_bound() {
   if (const auto snapshot = window_ ? window_->find_last_snapshot() : std::nullopt) {
     previous_bound_.emplace(*snapshot, settings_.envelope, monitors_);

@@ -48,6 +48,7 @@ class BoundEstimator {
   void handle_counter_discontinuity();
 
   void discard_bound();
+  void handle_time_scale_step();
 
   void reconfigure(const EstimatorSettings& settings, const StateIndexes& state_indexes);
   /// Returns the servers whose logged exchanges now have a larger error, or no longer count.

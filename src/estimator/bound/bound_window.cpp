@@ -30,6 +30,9 @@ constexpr double kWindowDriftNs = OscillatorEnvelope{}.rate_change_limit_ppb_per
                                   to_seconds(kLiarWindow) * to_seconds(kLiarWindow) / 2;
 constexpr double kAnyWidthNs = std::numeric_limits<double>::infinity();
 
+/// The width after a move includes its growth in this time.
+constexpr double kProjectionS = 4;
+
 /// Merging rounds alone widens a bound by less.
 constexpr double kMaxHarmlessGrowth = 1.02;
 
@@ -109,8 +112,7 @@ bool BoundWindow::move_window(CounterTime min_start, double max_width_ns) {
       return false;
     }
     if (is_wider(*next, *current) &&
-        to_nanoseconds(next->time.get_width()) +
-                next->drift.get_width() * to_seconds(kLiarWindow / kWindowStepCount) >=
+        to_nanoseconds(next->time.get_width()) + next->drift.get_width() * kProjectionS >=
             max_width_ns) {
       return true;
     }

@@ -86,7 +86,7 @@ class BoundWindow {
   [[nodiscard]] ExchangeLog compact_log(CounterTime min_start,
                                         const std::optional<DriftInterval>& drift) const;
   /// Replaces the log by a compacted one that starts at `min_start` or later. A move that widens
-  /// the bound must leave it below `max_width_ns` until the next one.
+  /// the bound must leave it below `max_width_ns` for some seconds.
   [[nodiscard]] bool move_window(CounterTime min_start, double max_width_ns);
 
   EstimatorSettings settings_;

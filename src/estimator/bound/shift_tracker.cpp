@@ -1,7 +1,6 @@
 #include "estimator/bound/shift_tracker.h"
 
 #include <algorithm>
-#include <cstdlib>
 #include <span>
 #include <utility>
 
@@ -18,7 +17,13 @@ Duration clamp_offset(Duration offset) {
   return std::clamp(offset, -kMaxShiftOffset, kMaxShiftOffset);
 }
 
-/// So many shifts in one direction, each at the next exchange, show wrong drift limits.
+/// In wider drift limits, the true drift can be far from the middle, and one end then has all of
+/// the growth.
+constexpr double kMinUnknownDriftPpb = 200'000;
+
+constexpr Duration kLeapSecond = std::chrono::seconds{1};
+
+/// So many shifts in one direction, each at the next exchange, may show wrong drift limits.
 constexpr int kMaxConsecutiveShiftCount = 6;
 
 /// A queue in the first exchange of a lie hides a part of it, which these next ones show.
@@ -58,13 +63,22 @@ SavedShifts ShiftTracker::save_shifts(const DriftIntegrator& integrator) const {
   SavedShifts saved{clamp_offset(std::min(get_offsets(counter).get_width(), kMaxShiftOffset) +
                                  get_symmetric_margin(counter)),
                     expiry_};
-  if (limits_) {
+  if (limits_ && !may_step_) {
     saved.tracked = {counter_, *limits_, drift_.get_drift(counter_, integrator)};
   }
   for (std::size_t age = std::min(added_count_, kRoundTripCount); age > 0; --age) {
     saved.round_trips.push_back(round_trips_[(added_count_ - age) % kRoundTripCount]);
   }
   return saved;
+}
+
+void ShiftTracker::permit_time_scale_step() {
+  may_step_ = true;
+  // An exchange may have shown the leap second already.
+  if (get_offsets(counter_).get_width() > kLeapSecond / 2) {
+    current_range_ = previous_range_ = {};
+    handle_reset();
+  }
 }
 
 void ShiftTracker::add_round_trip(Duration round_trip) {
@@ -108,6 +122,7 @@ Duration ShiftTracker::measure_shift(Duration width, Duration expected_width, Du
 void ShiftTracker::advance_limits(CounterTime counter, const TimeInterval& measured,
                                   const DriftIntegrator& integrator) {
   const CounterTime last = std::exchange(counter_, std::max(counter, counter_));
+  const bool may_step = std::exchange(may_step_, false);
   if (!limits_ || counter_ - last > kLiarWindow) [[unlikely]] {
     limits_ = measured;
     ends_ = {};
@@ -116,6 +131,13 @@ void ShiftTracker::advance_limits(CounterTime counter, const TimeInterval& measu
   }
   const Interval<Duration> elapsed = drift_.get_elapsed(last, counter_, integrator);
   limits_ = limits_->advance_by(elapsed);
+  if (may_step) [[unlikely]] {
+    const Duration step =
+        std::clamp<Duration>(std::chrono::round<std::chrono::seconds>(measured.low - limits_->low),
+                             -kLeapSecond, kLeapSecond);
+    limits_ = limits_->advance_by(Interval<Duration>{step, step});
+    drift_.discard_samples();
+  }
   ends_.low.growth += elapsed.get_width();
   ends_.high.growth += elapsed.get_width();
   // In the vote, the server's tightest limits age at the bound's drift limits. Wider ones do not
@@ -151,8 +173,10 @@ bool ShiftTracker::add_exchange(const Exchange& exchange, Duration poll_interval
     // A long detour that moves to the other direction only in part may be a freeze of the counter.
     const bool is_partial_swap = is_long_detour && width - kept_width > path_width / 8;
     // A limit that only makes up for its own age shows no shift, however long the route has become.
-    const Duration earlier_width =
-        previous.get_width() - (is_low_set ? ends_.low : ends_.high).growth / 2;
+    const Duration growth = (is_low_set ? ends_.low : ends_.high).growth;
+    const bool is_drift_unknown =
+        drift_.get_drift(counter_, integrator).get_width() > kMinUnknownDriftPpb;
+    const Duration earlier_width = previous.get_width() - (is_drift_unknown ? growth : growth / 2);
     const Duration max_width = is_partial_swap ? path_width : std::min(path_width, kept_width);
     const Duration expected_width =
         width < Duration::zero() ? path_width : std::clamp(earlier_width, {}, max_width);
@@ -213,13 +237,16 @@ void ShiftTracker::complete_shift(Duration shift, const Interval<Duration>& move
 void ShiftTracker::update_drift(const ServerDriftTracker::Sample& sample, Duration shift,
                                 const DriftIntegrator& integrator) {
   if (shift == Duration::zero()) [[likely]] {
-    consecutive_shift_count_ = 0;
+    consecutive_shifts_ = {};
   } else {
-    consecutive_shift_count_ = shift > Duration::zero() ? std::max(consecutive_shift_count_, 0) + 1
-                                                        : std::min(consecutive_shift_count_, 0) - 1;
+    const auto [count, sum] = repeated_shift_count_ > 0 ? consecutive_shifts_ : ShiftSeries{};
+    consecutive_shifts_ = {count + 1, clamp_offset(sum + clamp_offset(abs(shift)))};
     drift_.handle_shift(counter_, repeated_shift_count_, integrator);
   }
-  if (std::abs(consecutive_shift_count_) == kMaxConsecutiveShiftCount) [[unlikely]] {
+  // No change of an honest server's delays moves it by more than its round trip.
+  if (consecutive_shifts_.count >= kMaxConsecutiveShiftCount &&
+      consecutive_shifts_.sum / 2 > sample.limits.get_width()) [[unlikely]] {
+    consecutive_shifts_ = {};
     // Further steps will pass for drift, so the server must not vote until the earlier lies expire.
     drift_ = {};
     restored_margin_ = kMaxShiftOffset;

@@ -52,6 +52,10 @@ class ShiftTracker {
   /// Call when the vote has dropped the server's earlier limits.
   void handle_reset() { ends_.low.retraction = ends_.high.retraction = {}; }
 
+  /// Call when the next exchange may differ from the earlier ones by a leap second. That is no
+  /// shift.
+  void permit_time_scale_step();
+
   /// Returns that of the last exchange.
   [[nodiscard]] CounterTime get_counter() const { return counter_; }
 
@@ -77,6 +81,11 @@ class ShiftTracker {
     Duration retraction{};
     /// How far the last exchange's limit was outside the end.
     Duration slack{};
+  };
+
+  struct ShiftSeries {
+    int count = 0;
+    Duration sum{};
   };
 
   /// Earlier offsets of the server, relative to the current one.
@@ -118,8 +127,9 @@ class ShiftTracker {
   CounterTime counter_;
   Interval<End> ends_;
   ServerDriftTracker drift_;
-  /// The latest exchanges that all shifted in one direction; negative if that is backward.
-  int consecutive_shift_count_ = 0;
+  /// Of the latest exchanges that all shifted in one direction.
+  ShiftSeries consecutive_shifts_;
+  bool may_step_ = false;
   bool was_shift_forward_ = false;
   /// The shifts in that direction before the last one, with or without exchanges in between.
   int repeated_shift_count_ = 0;

@@ -54,6 +54,8 @@ class SourceMonitor {
                                        const SourceLimits& limits, const CausalBound& bound,
                                        const ExclusionTest& is_excluded);
 
+  void permit_time_scale_step() { shifts_.permit_time_scale_step(); }
+
   [[nodiscard]] const ShiftTracker& get_shifts() const { return shifts_; }
 
   /// Whether two exchanges of the kLiarWindow before `counter` contradict each other.

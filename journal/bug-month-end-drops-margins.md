@@ -1,0 +1,7 @@
+# An undecided month end dropped the shift margins
+
+- **Found by** a model tester of [the fix for liars in turns](own-exchange-margins.md), on the real daemon.
+- **Showed as** proved answers that missed by up to 151 us for 2 s, when liars took turns across an outage in the last 6 s of a month.
+- **Cause.** The host reported the possible leap second to the estimator as a jump of the counter, which drops every margin.
+- **Fix.** A call of its own drops the window and keeps each server's tracker. The server's next exchange may step by a whole second without a shift.
+- **Test.** `OutageAtAMonthEndKeepsTheShiftMargins` in `tests/host/liar_silence_test.cpp`, and `MarginsOutlastAnUndecidedMonthEndAndALeapSecondGetsNone` in `tests/bound/missing_margin_test.cpp`.
