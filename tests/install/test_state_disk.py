@@ -23,6 +23,7 @@ from test_systemd import (
 pytestmark = requires_container
 
 STATE_DIRECTORY = "/var/lib/curlew"
+DROP_IN_PATH = "/etc/systemd/system/curlewd.service.d/case.conf"
 WORKING_FSTAB = f"/srv/disk {STATE_DIRECTORY} none bind,nofail 0 0\n"
 FAILING_FSTAB = f"/srv/missing {STATE_DIRECTORY} ext4 nofail 0 0\n"
 
@@ -50,9 +51,8 @@ def get_main_process_id(host: Container) -> int:
     return int(host.run_shell("systemctl show --value -p MainPID curlewd"))
 
 
-def wait_for_save(host: Container, **options: float) -> None:
-    path = host.get_path(f"{STATE_DIRECTORY}/calibration")
-    wait_until(path.exists, "a saved calibration", **options)
+def wait_for_save(host: Container) -> None:
+    wait_until(host.get_path(f"{STATE_DIRECTORY}/calibration").exists, "a saved calibration")
 
 
 def try_in_sandbox(host: Container, script: str) -> str:
@@ -89,13 +89,14 @@ def expect_running_daemon(host: Container) -> None:
     )
 
 
-def expect_save(host: Container) -> None:
+def expect_save(host: Container, directory: str = STATE_DIRECTORY) -> None:
+    path = host.get_path(f"{directory}/calibration")
     with contextlib.suppress(TimeoutError):
-        wait_for_save(host, timeout=25)
+        wait_until(path.exists, "a saved calibration", timeout=25)
     status = host.try_shell("curlewctl status").stdout
     expect_open_bug(
         status,
-        is_correct=host.get_path(f"{STATE_DIRECTORY}/calibration").exists(),
+        is_correct=path.exists(),
         has_symptom="Read-only file system" in status,
         journal_file="journal/bug-unit-stays-read-only.md",
     )
@@ -140,7 +141,7 @@ def test_unit_starts_a_noauto_mount(host: Container) -> None:
 def test_daemon_saves_after_an_upgrade_with_a_drop_in(
     host: Container, package: Path, setting: str
 ) -> None:
-    host.write_file("/etc/systemd/system/curlewd.service.d/case.conf", f"[Service]\n{setting}\n")
+    host.write_file(DROP_IN_PATH, f"[Service]\n{setting}\n")
     host.run_shell(
         f"systemctl stop curlewd; rm -r {STATE_DIRECTORY} /run/curlew; systemctl daemon-reload; "
         "systemctl start curlewd"
@@ -207,6 +208,18 @@ def test_daemon_saves_after_the_remount_of_a_bind_mount(host: Container) -> None
     wait_until(lambda: "Read-only" in host.try_shell("curlewctl status").stdout, "a failed save")
     host.run_shell(f"mount -o remount,bind,rw {STATE_DIRECTORY}")
     expect_save(host)
+
+
+def test_daemon_saves_after_the_remount_of_another_state_directory(host: Container) -> None:
+    host.write_file(CONFIG_PATH, 'state_dir = "/srv/state"\n' + CONFIG)
+    host.write_file(DROP_IN_PATH, "[Service]\nBindPaths=/srv/state\n")
+    host.run_shell(
+        "mkdir /srv/state; mount -t tmpfs -o ro,mode=750,uid=curlew tmpfs /srv/state; "
+        "systemctl daemon-reload; systemctl restart curlewd"
+    )
+    wait_until(lambda: "Read-only" in host.try_shell("curlewctl status").stdout, "a failed save")
+    host.run_shell("mount -o remount,rw /srv/state")
+    expect_save(host, "/srv/state")
 
 
 @pytest.mark.parametrize(

@@ -38,8 +38,9 @@ def test_chronyd_synchronizes_to_curlew_server(
     key_file = tmp_path / "keys"
     key_file.write_text(KEY_FILE_TEXT)
     options = f"minpoll -4 maxpoll -4 {mode_option} {f'key {key_id}' if key_id else ''}"
+    arguments = ("--local", "--single-link", "--max-error=2us", "--key-file", key_file)
     with (
-        start_curlew_server("--local", "--max-error=2us", "--key-file", key_file) as server,
+        start_curlew_server(*arguments) as server,
         start_chronyd(
             f"keyfile {key_file}", f"server 127.0.0.1 port {server.port} {options}"
         ) as chronyd,

@@ -286,7 +286,7 @@ def test_faults_of_relays_and_servers_cost_no_answer_under_load(
         private_sources = stack.enter_context(start_scripted_servers(2))
         source_lists = [origins + get_addresses(liars)] * 4 + [[s.address] for s in private_sources]
         relays = [
-            stack.enter_context(start_relay(tmp_path / f"relay{index}", addresses))
+            stack.enter_context(start_relay(tmp_path / f"relay{index}", addresses, "--single-link"))
             for index, addresses in enumerate(source_lists)
         ]
         for relay in relays:
