@@ -4,4 +4,5 @@
 - **Shows as** complete slices without the lost events, also when the publisher restarts over 32 times before a merger reads it.
 - **Cause.** A listing was accepted unless it contradicted an observation.
 - **Fix.** It must prove its descent, and an unobserved reboot has a gap: [stream-rollback](stream-rollback.md#a-rollback-that-no-merger-observed).
+- **Still open** without a reboot or an open writer, where the inputs equal those of an idle host. `test_unobserved_rollback_without_an_open_writer_has_a_gap` is an expected failure.
 - **Test.** `test_stream_reboot.py`, `UnobservedRebootTest` and `MergerThatMissesAllListedRunsRefusesTheSource`.

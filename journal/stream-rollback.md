@@ -71,4 +71,5 @@ Marking the time from the snapshot on was rejected: it would also mark the slice
 ## What remains
 
 - An unobserved rollback to a snapshot without an open writer gives the bytes of a host that was idle and then shut down. One that restores the memory too gives those of a paused host. The manual therefore still asks for `curlew-index` to be deleted after a rollback.
+- `observations` keeps 8 boots of each host, because it is written twice a second. After 8 more, an observed power loss counts as unobserved. That matters only to a slice that is then recomputed, and `--accept-reboots-before` ends its gap.
 - Two caches that serve the listings 10 and 11 after a merger has read 20 give the inputs of a host that was restored with its memory at 10. Accepting the index once it passes 20 would accept that host too, so it stays rejected, and the manual forbids caches.

@@ -171,6 +171,20 @@ TEST(SliceSchedulerClockTest, NeitherTheFirstSliceNorOneFutureWatermarkExpiresAS
   EXPECT_EQ(scheduler.get_oldest_used_slice(), kFirstSlice - 10);
 }
 
+TEST(SliceSchedulerClockTest, LastListingsOfRemovedHostsDoNotStopTheRetention) {
+  SliceScheduler scheduler(
+      {.grid = kGrid, .slices = {kFirstSlice, kStreamLimit}, .retention_ns = 10 * kGrid.length_ns},
+      3);
+  const std::int64_t now_ns = kStartNs + 30 * kGrid.length_ns;
+  for (std::size_t index = 0; index < 3; ++index) {
+    const SourceListing listing{.watermark_ns = index == 0 ? now_ns : kStartNs};
+    scheduler.set_source_end(index, index == 0 ? kStreamLimit : kStartNs);
+    scheduler.observe_source(index, &listing);
+  }
+  scheduler.advance_time(now_ns);
+  EXPECT_EQ(scheduler.get_oldest_used_slice(), kFirstSlice + 20);
+}
+
 TEST(SliceSchedulerCopyTest, SliceCountsAsQueuedWhileItRunsOrAwaitsItsRetry) {
   SliceScheduler scheduler({.grid = {10}, .slices = {0, 1}, .resumed_slice = 1}, 0);
   scheduler.advance_time(1000);

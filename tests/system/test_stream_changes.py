@@ -102,12 +102,13 @@ class DirectoryStream(contextlib.ExitStack):
     def wait_for_output(self, expected: str) -> None:
         wait_until(lambda: self.run_follow().stdout == expected, "the batch merge's output")
 
-    def list_merged_files(self, *arguments: object) -> list[str]:
+    def list_merged_files(self, *arguments: object, is_polled: bool = True) -> list[str]:
+        """A caller that polls may run before a merger's first status."""
         result = self.run_command(
             "list-merged", "a", "--source=a", *self.merger_options, *arguments
         )
         is_merger_starting = result.returncode == 1 and "status does not exist" in result.stderr
-        assert result.returncode == 0 or is_merger_starting, result.stderr
+        assert result.returncode == 0 or (is_polled and is_merger_starting), result.stderr
         return result.stdout.splitlines()
 
 
@@ -135,7 +136,7 @@ def test_file_is_kept_until_the_adjacent_slice_has_its_late_event(stream: Direct
     stream.kill_process("merger1")
     stream.write_file("a/late.stamps", [boundary_ns - 5000])
     wait_until(lambda: stream.read_manifests()[0]["event_count"], "the late event")
-    assert stream.list_merged_files("--copies=1") == []
+    assert stream.list_merged_files("--copies=1", is_polled=False) == []
     stream.start_merger(1)
     wait_until(stream.list_merged_files, "the file")
     expected = stream.merge_files()
@@ -153,7 +154,7 @@ def test_file_is_kept_until_the_publisher_has_left_it(stream: DirectoryStream) -
         end_ns = time.time_ns() + SECOND_NS
         assert stream.run_command("follow", *stream.merger_options, "--to", end_ns).returncode == 0
         stream.kill_process("a")
-    assert stream.list_merged_files("--copies=1") == []
+    assert stream.list_merged_files("--copies=1", is_polled=False) == []
     stream.start_publishers("a")
     wait_until(stream.list_merged_files, "the file")
     stream.kill_process("a")

@@ -1,7 +1,9 @@
 """Tests reboots with an unclosed writer, which a merger can tell from a rollback only if it has
 read the host until then."""
 
+import shutil
 import signal
+import subprocess
 import sys
 import time
 from pathlib import Path
@@ -9,6 +11,7 @@ from pathlib import Path
 import pytest
 from curlew_daemon import Host, start_local_servers
 from namespaces import requires_mount_namespace
+from open_bug import expect_open_bug
 from programs import SOURCE_DIRECTORY, build_command, start_program, stop_process, wait_until
 from test_containers import make_boot_prefix
 from test_stream_changes import SECOND_NS, DirectoryStream, daemon_host, stream
@@ -74,3 +77,26 @@ def test_reboot_has_a_gap_only_if_no_merger_saw_the_end_of_the_boot(
             end_ns = time.time_ns()
             stream.start_merger(0, "a a\n", "--accept-reboots-before", end_ns)
             wait_until(lambda: follow_until(end_ns) == 0, "the end of the gap")
+
+
+def test_unobserved_rollback_without_an_open_writer_has_a_gap(stream: DirectoryStream) -> None:
+    stream.start_publishers("a")
+    stream.start_mergers("a a\n")
+    stream.wait_for_states(["complete"] * 20)
+    for name in ("merger0", "merger1", "a"):
+        stream.kill_process(name)
+    # Hard links preserve the inodes, as a snapshot of the block device does.
+    subprocess.run(["cp", "-al", "a", "snapshot"], cwd=stream.directory, check=True)
+    lost_ns = time.time_ns() + SECOND_NS
+    stream.write_file("a/lost.stamps", [lost_ns])
+    shutil.rmtree(stream.directory / "a")
+    (stream.directory / "snapshot").rename(stream.directory / "a")
+    stream.start_publishers("a")
+    stream.start_mergers("a a\n")
+    result = stream.run_command("follow", *stream.merger_options, "--to", lost_ns + SECOND_NS)
+    expect_open_bug(
+        result,
+        is_correct=result.returncode == 1,
+        has_symptom=result.returncode == 0 and "lost.stamps" not in result.stdout,
+        journal_file="bug-unobserved-rollback-looks-idle.md",
+    )
