@@ -6,7 +6,8 @@
 
 **Cause:** Their roots have one inode number and birth time, and so one series identifier.
 
-**Fix:** A series identifier under which two writers have one file number joins nothing. Inputs without a common number
+**Fix:** At such a root, the identifier includes that of the file system. For older files and clones:
+A series identifier under which two writers have one file number joins nothing. Inputs without a common number
 are still joined.
 See [the merge's exit code](merge-exit-code.md).
 

@@ -1,11 +1,14 @@
 #include "stamp_writer/file_series.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
 #include <sys/sysmacros.h>
 #include <sys/utsname.h>
 
 #include <algorithm>
+#include <bit>
 #include <cstring>
 #include <random>
 #include <utility>
@@ -37,9 +40,16 @@ std::uint64_t compute_series_id(const WriterDirectory& writer_directory) {
   struct statx status {};
   ::statx(writer_directory.get_number(), "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &status);
   const bool has_birth_time = (status.stx_mask & STATX_BTIME) != 0;
-  const std::array<std::uint64_t, 3> directory{
+  std::array<std::uint64_t, 3> directory{
       status.stx_ino, has_birth_time ? status.stx_btime.tv_nsec : status.stx_dev_minor,
       has_birth_time ? static_cast<std::uint64_t>(status.stx_btime.tv_sec) : status.stx_dev_major};
+  // The roots of ext4 volumes have one inode number, and a birth time in whole seconds. Their file
+  // system identifiers come from their UUIDs.
+  if (struct statfs volume{}; has_birth_time && status.stx_btime.tv_nsec == 0 &&
+                              ::fstatfs(writer_directory.get_number(), &volume) == 0 &&
+                              volume.f_type == EXT4_SUPER_MAGIC) {
+    directory[1] = std::bit_cast<std::uint64_t>(volume.f_fsid);
+  }
   const std::string& name = writer_directory.get_writer_name();
   return std::uint64_t{stamp_format::compute_checksum(std::as_bytes(std::span(directory)))} << 32 |
          stamp_format::compute_checksum(std::as_bytes(std::span(name)));

@@ -73,6 +73,8 @@ Result<InputOrigin> BlockStampReader::read_origin() {
   }
   origin.is_series_continued = last.kind == stamp_format::BlockKind::kEndOfFile;
   origin.is_series_closed = last.kind == stamp_format::BlockKind::kEndOfSeries;
+  origin.file_index = header_.file_index;
+  origin.series_id = header_.series_id;
   origin.watermark_ns = last.watermark_ns;
   origin.first_estimate = last.reference;
   if (last.totals.counter_event_count != 0) {
@@ -270,7 +272,7 @@ Result<bool> BlockStampReader::open_next_block() {
   CURLEW_ASSIGN_OR_RETURN(const std::optional<LocatedBlock> block, cursor_.peek_block());
   if (!block || follows_slice(*block)) {
     if (block && !has_end_record_ && !ranges_) {
-      report_unread_truncation(find_min_missing_time_ns());
+      report_unread_truncation();
     }
     return false;
   }

@@ -44,8 +44,9 @@ class BlockStampReader : public StampReader {
   [[nodiscard]] bool has_ordered_overlaps() const override { return get_summary().page_id != 0; }
 
  protected:
+  [[nodiscard]] std::int64_t find_min_missing_time_ns() const override;
   [[nodiscard]] bool has_reached_truncation() const override {
-    return !has_end_record_ && cursor_.get_totals() == totals_;
+    return !ranges_ && !has_end_record_ && cursor_.get_totals() == totals_;
   }
   [[nodiscard]] bool has_packed_format() const override { return true; }
   std::optional<stamp_format::DecodedSummary> decode_packed_events(
@@ -63,8 +64,6 @@ class BlockStampReader : public StampReader {
   }
   /// Its totals describe the whole file, finished or not.
   [[nodiscard]] stamp_format::BlockHeader read_last_header() const;
-  /// Returns the earliest time of an event that may follow the end of a file without a last block.
-  [[nodiscard]] std::int64_t find_min_missing_time_ns() const;
   [[nodiscard]] bool has_untimed_events() const {
     return totals_.counter_event_count > 0 && !reference_.has_value();
   }

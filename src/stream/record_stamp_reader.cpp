@@ -247,7 +247,7 @@ class RecordStampReader final : public StampReader {
   [[gnu::flatten]] Result<bool> read_records(EventBatch& batch, std::uint64_t max_record_count) {
     if (record_index_ >= end_index_) {
       if (!has_end_record_) {
-        report_unread_truncation(TimeSlice::kMinNs);
+        report_unread_truncation();
       }
       return false;
     }

@@ -8,6 +8,7 @@
 
 #include "stamp_format/file_name.h"
 #include "stamp_writer/file_numbers.h"
+#include "stream/file_times.h"
 #include "stream/identified_input.h"
 #include "stream/input_formats.h"
 
@@ -92,32 +93,48 @@ struct NumberedInput {
   const IdentifiedInput* input;
 };
 
-std::optional<std::int64_t> find_end_time_ns(const IdentifiedInput& input, FileEnd end) {
-  return input.reader->read_end_time_ns(end).value_or(std::nullopt);
+/// Returns whether every number from `first` to `last` is a file of one writer.
+bool has_one_writer(const NumberedInput& first, const NumberedInput& last) {
+  const InputOrigin& origin = first.input->origin;
+  return origin.series_writer_key == last.input->origin.series_writer_key &&
+         (!origin.file_index || !last.input->origin.file_index ||
+          *last.input->origin.file_index - *origin.file_index == last.index - first.index);
 }
 
-/// Reports `cause` for `input`. The missing files follow `previous` and precede `next`, each of
-/// which may be null. Only the names of captures show that, so they give a warning.
+/// Returns whether two writers took numbers in turns, so that the numbers are not in time order.
+bool is_interleaved(std::span<const NumberedInput> series) {
+  std::map<std::string_view, const NumberedInput*> last_inputs;
+  for (std::size_t index = 0; index < series.size(); ++index) {
+    const NumberedInput& current = series[index];
+    const NumberedInput*& last = last_inputs[current.input->origin.series_writer_key];
+    if ((last != nullptr && !has_one_writer(*last, current)) ||
+        (index > 0 && series[index - 1].input->origin.is_series_continued &&
+         series[index - 1].index + 1 == current.index &&
+         !has_one_writer(series[index - 1], current))) {
+      return true;
+    }
+    last = &current;
+  }
+  return false;
+}
+
+/// Reports `cause` for `input`. The missing files follow `previous`, which may be null, and precede
+/// the files `later`. Only the names of captures show that, so they give a warning.
 void report_missing_files(const IdentifiedInput& input, const IdentifiedInput* previous,
-                          const IdentifiedInput* next, std::string_view cause) {
-  // Covers the disorder of a writer's events.
-  constexpr std::uint64_t kMarginNs = 1'000'000'000;
+                          std::span<const NumberedInput> later, std::string_view cause) {
   const TimeSlice& slice = input.reader->get_options().slice;
   bool is_outside_slice = input.origin.capture_start_ns.has_value();
   if (!is_outside_slice && previous != nullptr && slice.last_ns != TimeSlice::kMaxNs) {
-    is_outside_slice =
-        slice.last_ns <
-        (previous->origin.watermark_ns != stamp_format::kNoTimeNs
-             ? previous->origin.watermark_ns
-             : subtract_saturating(
-                   find_end_time_ns(*previous, FileEnd::kLast).value_or(TimeSlice::kMinNs),
-                   kMarginNs));
+    is_outside_slice = slice.last_ns < find_successor_begin_ns(*previous);
   }
-  if (!is_outside_slice && next != nullptr && slice.first_ns != TimeSlice::kMinNs) {
-    is_outside_slice =
-        slice.first_ns >
-        add_saturating(find_end_time_ns(*next, FileEnd::kFirst).value_or(TimeSlice::kMaxNs),
-                       kMarginNs);
+  for (const NumberedInput& next : later) {
+    if (is_outside_slice || slice.first_ns == TimeSlice::kMinNs) {
+      break;
+    }
+    if (const auto end_ns = find_predecessor_end_ns(*next.input)) {
+      is_outside_slice = slice.first_ns > *end_ns;
+      break;
+    }
   }
   if (is_outside_slice) {
     input.add_warning(cause);
@@ -127,37 +144,39 @@ void report_missing_files(const IdentifiedInput& input, const IdentifiedInput* p
   }
 }
 
-void check_file_number(const NumberedInput& previous, const NumberedInput& current) {
-  if (current.index == previous.index) {
-    current.input->add_warning(
-        fmt::format("the input {} has the same file number, so the output may have events twice",
-                    previous.input->get_path()));
-  } else if (current.index != previous.index + 1) {
-    report_missing_files(
-        *current.input, previous.input, current.input,
-        fmt::format("the output lacks the events of {} rotated file(s) between {} and this file",
-                    current.index - previous.index - 1, previous.input->get_path()));
-  }
-}
-
 /// `series` is sorted, and its files should have the indices in [start_index, end_index).
 void check_file_numbers(std::span<const NumberedInput> series, std::uint64_t start_index,
                         std::uint64_t end_index) {
-  if (const IdentifiedInput* first = series.front().input; series.front().index > start_index) {
+  const bool is_in_time_order = !is_interleaved(series);
+  if (const NumberedInput& first = series.front(); first.index > start_index) {
     report_missing_files(
-        *first, nullptr, first,
+        *first.input, nullptr, series.first(is_in_time_order ? series.size() : 0),
         fmt::format("the output lacks the events of {} rotated file(s) before this file",
-                    series.front().index - start_index));
+                    first.index - start_index));
   }
   for (std::size_t index = 1; index < series.size(); ++index) {
-    check_file_number(series[index - 1], series[index]);
+    const NumberedInput& previous = series[index - 1];
+    const NumberedInput& current = series[index];
+    if (current.index == previous.index) {
+      current.input->add_warning(
+          fmt::format("the input {} has the same file number, so the output may have events twice",
+                      previous.input->get_path()));
+    } else if (current.index != previous.index + 1) {
+      const bool has_limits = is_in_time_order || has_one_writer(previous, current);
+      report_missing_files(
+          *current.input, has_limits ? previous.input : nullptr,
+          series.subspan(index, is_in_time_order ? std::dynamic_extent
+                                : has_limits     ? 1
+                                                 : 0),
+          fmt::format("the output lacks the events of {} rotated file(s) between {} and this file",
+                      current.index - previous.index - 1, previous.input->get_path()));
+    }
   }
-  if (const std::uint64_t next_index = series.back().index + 1; end_index > next_index) {
-    const IdentifiedInput* last = series.back().input;
+  if (const NumberedInput& last = series.back(); end_index > last.index + 1) {
     report_missing_files(
-        *last, last, nullptr,
+        *last.input, is_in_time_order ? last.input : nullptr, {},
         fmt::format("the output lacks the events of {} rotated file(s) after this file",
-                    end_index - next_index));
+                    end_index - last.index - 1));
   }
 }
 
@@ -239,7 +258,7 @@ void check_restarts(std::span<const NumberedInput> series) {
     if (input.origin.is_series_continued &&
         !later_writer_keys.contains(input.origin.series_writer_key) && !next_key.empty() &&
         series[index].index == series[index - 1].index + 1) {
-      report_missing_files(input, &input, series[index].input,
+      report_missing_files(input, &input, {},
                            fmt::format("the writer was still running after this file, so the "
                                        "output lacks any later events from "
                                        "before its restart in {}",
@@ -248,7 +267,8 @@ void check_restarts(std::span<const NumberedInput> series) {
   }
 }
 
-void check_stamp_series(std::span<const NumberedInput> series, DirectoryIndex& directories) {
+void check_stamp_series(std::span<const NumberedInput> series, std::uint64_t start_index,
+                        DirectoryIndex& directories) {
   std::uint64_t end_index = 0;
   std::set<std::string> writer_paths;
   for (const NumberedInput& numbered : series) {
@@ -258,13 +278,13 @@ void check_stamp_series(std::span<const NumberedInput> series, DirectoryIndex& d
                             directories.find_end_index(writer_path, false)});
     }
   }
-  check_file_numbers(series, 0, end_index);
+  check_file_numbers(series, start_index, end_index);
   check_restarts(series);
   const IdentifiedInput& last = *series.back().input;
   const std::uint64_t next_index = series.back().index + 1;
   if (end_index <= next_index && last.origin.is_series_continued) {
     report_missing_files(
-        last, &last, nullptr,
+        last, &last, {},
         "the writer was still running after this file, so the output lacks the events of any later "
         "rotated file");
   }
@@ -303,13 +323,22 @@ void check_rotated_series(std::span<const IdentifiedInput> inputs) {
       }
     }
   }
-  DirectoryIndex directories;
+  std::multimap<std::uint64_t, const IdentifiedInput*> last_inputs;  // By the next number.
   for (auto& [series_name, series] : all_series) {
     std::ranges::stable_sort(series, {}, &NumberedInput::index);
+    last_inputs.emplace(series.back().index + 1, series.back().input);
+  }
+  DirectoryIndex directories;
+  for (auto& [series_name, series] : all_series) {
     if (series.front().input->origin.capture_start_ns) {
       check_capture_series(series_name, std::move(series), directories);
     } else {
-      check_stamp_series(series, directories);
+      const NumberedInput& first = series.front();
+      const auto [begin, end] = last_inputs.equal_range(first.index);
+      const bool has_predecessor = std::any_of(begin, end, [&first](const auto& entry) {
+        return is_continuation(*entry.second, *first.input);
+      });
+      check_stamp_series(series, has_predecessor ? first.index : 0, directories);
     }
   }
 }

@@ -103,10 +103,10 @@ void StampReader::report_problem(MergeProblem problem, const std::string& messag
   }
 }
 
-void StampReader::report_unread_truncation(std::int64_t min_missing_time_ns) {
+void StampReader::report_unread_truncation() {
   const std::string cause = fmt::format(
       "{}: the end record is missing: the file is truncated or still being written", summary_.name);
-  if (options_.slice.last_ns >= min_missing_time_ns) {
+  if (options_.slice.last_ns >= find_min_missing_time_ns()) {
     report_problem(MergeProblem::kTruncation, cause + ", so the slice may lack its later events");
   } else {
     summary_.warnings.push_back(cause +
@@ -129,9 +129,10 @@ void StampReader::record_end(const std::string& defect) {
                    fmt::format("{}: the writer refused {} events because its buffer was full",
                                summary_.name, summary_.refused_event_count));
   }
-  if (options_.accepts_problem.at(static_cast<std::size_t>(MergeProblem::kTruncation)) &&
-      !defect.empty() && file_.get_defect().empty() && has_reached_truncation()) {
-    report_problem(MergeProblem::kTruncation, defect);
+  if (!defect.empty() && file_.get_defect().empty() && has_reached_truncation() &&
+      (options_.accepts_problem.at(static_cast<std::size_t>(MergeProblem::kTruncation)) ||
+       options_.slice.last_ns < find_min_missing_time_ns())) {
+    summary_.warnings.push_back(defect);
     return;
   }
   // A defect of the compression also ends the decoded bytes early, or damages salvaged ones.

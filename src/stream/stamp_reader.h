@@ -37,6 +37,8 @@ struct InputOrigin {
   stamp_format::Placement placement;            ///< From the publisher of the file's directory.
   /// The file's last watermark. No later event of its writer is expected before it.
   std::int64_t watermark_ns = stamp_format::kNoTimeNs;
+  std::optional<std::uint64_t> file_index;  ///< Among its writer's files.
+  std::uint64_t series_id = 0;
   bool is_series_closed = false;  ///< The file has its writer's last block.
   /// Of a capture: the time of its first packet.
   std::optional<std::int64_t> capture_start_ns;
@@ -139,6 +141,9 @@ class StampReader {
   [[nodiscard]] std::int64_t get_max_time_ns() const { return max_time_ns_; }
 
  protected:
+  /// Returns the earliest time of an event that may follow the end of a file without its last
+  /// block.
+  [[nodiscard]] virtual std::int64_t find_min_missing_time_ns() const { return TimeSlice::kMinNs; }
   /// Returns whether every whole record or block of a file without its last one has been read.
   [[nodiscard]] virtual bool has_reached_truncation() const { return false; }
   [[nodiscard]] virtual bool has_packed_format() const { return false; }
@@ -190,8 +195,7 @@ class StampReader {
   [[nodiscard]] Result<> salvage_after(const Error& defect);
   /// Call if a slice ends before the point at which the input is truncated. The lost end can have
   /// an event that is later than any before it, and so belongs in the slice.
-  /// Such an event is expected only from `min_missing_time_ns` on.
-  void report_unread_truncation(std::int64_t min_missing_time_ns);
+  void report_unread_truncation();
   /// Call before appending an event whose last byte was just read.
   void check_salvaged_bytes() { summary_.is_salvaged |= file_.is_salvaging(); }
 

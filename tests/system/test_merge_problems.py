@@ -57,6 +57,46 @@ def test_missing_file_is_an_error_only_for_a_slice_that_it_may_concern(
     assert get_exit_code(*paths, "--accept-truncation") == 2
 
 
+def test_file_of_another_writer_does_not_limit_a_missing_one(tmp_path: Path) -> None:
+    script = f"""
+busy, slow = (curlew.StampWriter("feed", max_file_size=168) for _ in range(2))
+for target, second in ((slow, 90), (busy, 10), (busy, 20), (busy, 30)):
+    target.append_stamp(curlew.Stamp(*[{EPOCH_NS} + second * 10**9] * 3), second)
+    target.flush()
+busy.close()
+slow.close()
+"""
+    run_script(tmp_path, script)
+    (tmp_path / "feed.00000002").unlink()
+    assert get_exit_code(*tmp_path.glob("feed.*"), "--to", EPOCH_NS + 25 * SECOND_NS) == 2
+
+
+def test_late_first_event_does_not_limit_a_missing_file(tmp_path: Path) -> None:
+    script = f"""
+curlew.StampWriter("feed", max_file_size=50_000).close()
+curlew.StampWriter("feed", max_file_size=50_000).close()
+with curlew.StampWriter("feed", max_file_size=50_000) as delayed:
+    for second in (10, 14):
+        delayed.append_stamp(curlew.Stamp(*[{EPOCH_NS} + second * 10**9] * 3), second)
+"""
+    run_script(tmp_path, script)
+    paths = [tmp_path / f"feed.{number:08}" for number in (1, 2)]  # The first has no events.
+    patch_file(paths[1], watermark_ns=EPOCH_NS + 10 * SECOND_NS)
+    assert get_exit_code(*paths, "--from", EPOCH_NS + 13 * SECOND_NS) == 2
+    assert get_exit_code(*paths, "--from", EPOCH_NS + 16 * SECOND_NS) == 0
+
+
+@pytest.mark.parametrize(("archived_time_ns", "expected"), [(1, 0), (3, 2)])
+def test_archive_without_a_series_identifier_is_not_missing(
+    tmp_path: Path, archived_time_ns: int, expected: int
+) -> None:
+    (path,) = write_rotated_stamps(tmp_path / "live/feed", archived_time_ns)
+    (tmp_path / "archive").mkdir()
+    path = path.rename(tmp_path / "archive" / path.name)
+    patch_file(path, series_id=0)
+    assert get_exit_code(path, *write_rotated_stamps(tmp_path / "live/feed", 2)) == expected
+
+
 def test_refused_events_are_an_error_in_every_slice(tmp_path: Path) -> None:
     script = """
 import contextlib
@@ -108,6 +148,8 @@ with curlew.StampWriter("feed", max_file_size=50_000) as rotating_writer:
     path = path.rename(tmp_path / "feed.00000000.open")
     assert get_exit_code(path, "--to", EPOCH_NS + 2 * SECOND_NS) == 0
     assert get_exit_code(path, "--to", EPOCH_NS + 4 * SECOND_NS) == 2
+    patch_file(path, watermark_ns=EPOCH_NS + 30 * SECOND_NS)
+    assert get_exit_code(path, "--to", EPOCH_NS + 20 * SECOND_NS) == 0
 
 
 def test_summary_has_the_end_of_a_closed_series(tmp_path: Path) -> None:

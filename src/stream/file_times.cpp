@@ -1,0 +1,52 @@
+#include "stream/file_times.h"
+
+#include <filesystem>
+
+namespace curlew {
+namespace {
+
+/// Covers the disorder of a writer's events.
+constexpr std::uint64_t kNeighborMarginNs = 1'000'000'000;
+
+}  // namespace
+
+std::optional<std::int64_t> find_end_time_ns(const IdentifiedInput& input, FileEnd end) {
+  return input.reader->read_end_time_ns(end).value_or(std::nullopt);
+}
+
+std::int64_t find_successor_begin_ns(const IdentifiedInput& input) {
+  if (input.origin.watermark_ns != stamp_format::kNoTimeNs) {
+    return input.origin.watermark_ns;
+  }
+  return subtract_saturating(find_end_time_ns(input, FileEnd::kLast).value_or(TimeSlice::kMinNs),
+                             kNeighborMarginNs);
+}
+
+std::optional<std::int64_t> find_predecessor_end_ns(const IdentifiedInput& input) {
+  const std::optional<std::int64_t> first_ns = find_end_time_ns(input, FileEnd::kFirst);
+  if (!first_ns) {
+    return std::nullopt;
+  }
+  // The first event can be late by the writer's delay, by which its watermark lags its events.
+  const std::int64_t watermark_ns = input.origin.watermark_ns;
+  const std::int64_t last_ns = find_end_time_ns(input, FileEnd::kLast).value_or(watermark_ns);
+  const std::uint64_t delay_ns = watermark_ns != stamp_format::kNoTimeNs && watermark_ns < last_ns
+                                     ? get_distance_ns(watermark_ns, last_ns)
+                                     : 0;
+  return add_saturating(add_saturating(*first_ns, delay_ns), kNeighborMarginNs);
+}
+
+bool is_continuation(const IdentifiedInput& previous, const IdentifiedInput& next) {
+  const std::string& host_name = previous.reader->get_summary().host_name;
+  const bool is_related =
+      previous.origin.series_id != 0
+          ? previous.origin.series_id == next.origin.series_id
+          : !host_name.empty() && host_name == next.reader->get_summary().host_name;
+  return is_related &&
+         std::filesystem::path(previous.origin.source).filename() ==
+             std::filesystem::path(next.origin.source).filename() &&
+         find_end_time_ns(previous, FileEnd::kLast).value_or(previous.origin.watermark_ns) <=
+             find_end_time_ns(next, FileEnd::kFirst).value_or(TimeSlice::kMaxNs);
+}
+
+}  // namespace curlew
