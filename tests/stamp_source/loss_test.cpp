@@ -7,6 +7,7 @@
 #include "stamp_source/published_directory.h"
 #include "stamp_writer/sync_interceptor.h"
 #include "stamp_writer/writer_registration.h"
+#include "support/open_bug.h"
 
 namespace curlew {
 namespace {
@@ -330,6 +331,32 @@ TEST_F(LossTest, RegistrationFromABackupGivesNoLoss) {
   }
   EXPECT_THAT(find_incomplete_seconds(), ElementsAre(0, 1, 2));
   EXPECT_THAT(list_interval({kStartNs, get_time_ns(20)}).losses, IsEmpty());
+}
+
+TEST_F(LossTest, LateEventIsHiddenIfItsFileAndTheCheckpointAreLost) {
+  publish(get_time_ns(9));
+  {
+    ManualWriter writer(get_path("feed.stamps"));
+    writer.write_events({{0, get_time_ns(3.5)}});
+  }
+  remove(get_path("feed.stamps"));
+  remove(get_path("curlew-index/checkpoint"));
+  restart_publisher();
+  EXPECT_THAT(find_incomplete_seconds(), ElementsAre(3));
+  EXPECT_OPEN_BUG(list_interval(get_second(3)).losses, testing::SizeIs(1), IsEmpty(),
+                  "journal/host-completeness.md");
+}
+
+TEST_F(LossTest, WithoutRecordsTheTruncationOfAFileWithoutRotationIsHidden) {
+  {
+    ManualWriter writer(get_path("feed.stamps"));
+    write_seconds(writer, 0, 2);
+    writer.finish_series();
+  }
+  erase_records();
+  resize_file(get_path("feed.stamps"), sizeof(stamp_format::FileHeader));
+  EXPECT_OPEN_BUG(find_incomplete_seconds(), testing::Contains(1), IsEmpty(),
+                  "journal/host-completeness.md");
 }
 
 TEST_F(LossTest, ManyLossesAreUnitedAndStayLosses) {

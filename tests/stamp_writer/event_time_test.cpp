@@ -7,6 +7,7 @@
 #include "stamp_writer/event_converter.h"
 #include "stamp_writer/sync_interceptor.h"
 #include "stamp_writer/writer_fixture.h"
+#include "support/open_bug.h"
 #include "support/test_page.h"
 
 namespace curlew {
@@ -221,6 +222,22 @@ TEST_F(EventTimeTest, EventsAfterADiscontinuityWaitForTheNextEstimate) {
   EXPECT_TRUE(converter.awaits_estimate(&follower));
   publish_bound(100'000);
   EXPECT_FALSE(converter.awaits_estimate(&follower));
+}
+
+TEST_F(EventTimeTest, FlushBeforeTheNextEstimateOmitsAFreeze) {
+  constexpr std::int64_t kFreezeNs = 200'000'000'000;
+  create_page();
+  publish_bound(100'000);
+  writer.append_event(clock, 0);
+  ASSERT_FALSE(writer.flush_file());
+  page->get_writer().end_estimate();
+  std::this_thread::sleep_for(2ms);  // A segment starts up to 1 ms after its publication.
+  writer.append_event(clock, 1);
+  const std::int64_t true_time_ns = read_true_time_ns() + kFreezeNs;
+  const RecordedEvent event = close_and_decode().events.at(1);
+  EXPECT_FALSE(has_interval(event.kind));
+  EXPECT_OPEN_BUG(true_time_ns - event.stamp.time_ns, testing::Lt(kFreezeNs / 2),
+                  testing::Lt(2 * kFreezeNs), "journal/writer-files.md");
 }
 
 TEST_F(EventTimeTest, ValuesOfThePreviousCounterKeepTheirEstimateAfterAChangeOfCounter) {

@@ -8,6 +8,7 @@
 
 #include "stamp_writer/event_buffer.h"
 #include "stamp_writer/writer_fixture.h"
+#include "support/open_bug.h"
 
 namespace curlew {
 namespace {
@@ -114,6 +115,19 @@ TEST_F(StampWriterTest, CountsRefusedEventsWithOneIdentifierWithoutAFurtherCall)
            file.blocks.back().header.totals.refused_event_count == refused_count;
   }));
   EXPECT_FALSE(writer.append_stamp(std::nullopt, 7));
+  EXPECT_EQ(writer.close_file(), std::errc::no_buffer_space);
+}
+
+TEST_F(StampWriterTest, CountsTheLastRefusedStampOnlyAtTheNextCall) {
+  ASSERT_FALSE(writer.create_file(path, {.buffer_event_count = 1, .refuses_when_full = true}));
+  for (std::int64_t time_ns = 1; !append_time(time_ns); ++time_ns) {
+  }
+  ASSERT_TRUE(wait_until([&] {
+    const DecodedFile file = decode_path(path);
+    return !file.events.empty() && file.blocks.back().header.synced_size != 0;
+  }));
+  EXPECT_OPEN_BUG(decode_path(path).blocks.back().header.totals.refused_event_count,
+                  testing::Eq(1U), testing::Eq(0U), "journal/host-completeness.md");
   EXPECT_EQ(writer.close_file(), std::errc::no_buffer_space);
 }
 
