@@ -69,23 +69,36 @@ std::size_t count_occurrences(const Scenario& scenario) {
   return count;
 }
 
-/// Counts the downtimes that start before an earlier one of the same machine has ended.
-std::size_t count_joined_downtimes(const Scenario& scenario) {
-  std::size_t joined_count = 0;
+/// Counts the downtimes that start in an earlier one, and the `others` that lie in a downtime.
+std::size_t count_hidden_spans(std::vector<TimeSpan> downtimes, std::span<const TimeSpan> others) {
+  std::ranges::sort(downtimes, {}, &TimeSpan::start);
+  std::size_t hidden_count = 0;
+  ScenarioTime end = ScenarioTime::min();
+  for (TimeSpan& downtime : downtimes) {
+    hidden_count += downtime.start <= end ? 1 : 0;
+    downtime.end = end = std::max(end, downtime.end);
+  }
+  return hidden_count + std::ranges::count_if(others, [&downtimes](const TimeSpan& span) {
+           const auto next = std::ranges::upper_bound(downtimes, span.start, {}, &TimeSpan::start);
+           return next != downtimes.begin() && span.end <= std::prev(next)->end;
+         });
+}
+
+/// Counts what the downtimes of each machine hide. The end of the run stands for the recovery.
+std::size_t count_hidden_occurrences(const Scenario& scenario) {
+  std::size_t hidden_count = 0;
   const auto add_machine = [&](const auto& is_selected) {
-    std::vector<TimeSpan> spans;
+    std::vector<TimeSpan> downtimes;
+    std::vector<TimeSpan> others{{scenario.duration, scenario.duration}};
     for (const Event& event : scenario.events) {
-      for (std::size_t index = 0;
-           event.requires_duration() && is_selected(event) && index < event.count; ++index) {
-        spans.push_back(event.get_occurrence(index));
+      const std::size_t count = event.count_started_occurrences(scenario.duration - Duration{1});
+      for (std::size_t index = 0; index < count && is_selected(event); ++index) {
+        const TimeSpan span = event.get_occurrence(index);
+        (event.requires_duration() ? downtimes : others)
+            .push_back({span.start, event.is_instantaneous() ? span.start : span.end});
       }
     }
-    std::ranges::sort(spans, {}, &TimeSpan::start);
-    ScenarioTime end = ScenarioTime::min();
-    for (const TimeSpan& span : spans) {
-      joined_count += span.start <= end && span.start < scenario.duration ? 1 : 0;
-      end = std::max(end, span.end);
-    }
+    hidden_count += count_hidden_spans(std::move(downtimes), others);
   };
   for (const std::size_t host_index : list_group_boundaries(scenario)) {
     if (host_index < scenario.get_host_count()) {
@@ -97,7 +110,7 @@ std::size_t count_joined_downtimes(const Scenario& scenario) {
       return std::ranges::count(event.relay_indexes, index) != 0;
     });
   }
-  return joined_count;
+  return hidden_count;
 }
 
 }  // namespace
@@ -183,8 +196,10 @@ Result<> check_scaled_duration(const Scenario& original, const Scenario& scaled)
     return make_input_error("it leaves {} of the {} occurrences of the events",
                             count_occurrences(scaled), count_occurrences(original));
   }
-  if (count_joined_downtimes(scaled) > count_joined_downtimes(original)) {
-    return make_input_error("it joins the downtimes of a machine, which are not cut below 5 s");
+  if (count_hidden_occurrences(scaled) > count_hidden_occurrences(original)) {
+    return make_input_error(
+        "it joins the downtimes of a machine, or lets one hide another event or the recovery, "
+        "because they are not cut below 5 s");
   }
   return parse_scenario(format_scenario(scaled), "the scaled scenario").map([](const auto&) {});
 }

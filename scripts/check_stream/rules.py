@@ -171,6 +171,7 @@ def check_reader(record: Record, run: ReaderRun, batch: dict[int, Array]) -> Vio
             found.append(("sequence", "a slice was skipped or repeated"))
         # The host's disk and a slice's only copy can both be lost after the slice was read.
         is_later_gap = bool(earlier) and reports_lost_disk(record, revision)
+        is_later_gap &= any(disk_name.endswith("'") for disk_name, _ in record.manifests)
         if revision.description["state"] not in run.accepted_states and not is_later_gap:
             found.append(("mode", f"the reader took the state {revision.description['state']}"))
         if earlier:

@@ -120,5 +120,19 @@ TEST(ScenarioScalingTest, RefusesADurationThatJoinsDowntimes) {
   EXPECT_FALSE(check_scaled_duration(full, scale_duration(full, 1min)));
 }
 
+TEST(ScenarioScalingTest, RefusesADowntimeThatHidesAnEventOrTheRecovery) {
+  Scenario full = draw_scalable_scenario(0);
+  const Event freeze{.effect = Freeze{}, .at = 21min, .duration = 10s};
+  const std::vector<std::vector<Event>> event_lists{
+      {freeze, {.effect = CounterJump{.step = 1ms}, .at = 21min + 40s}},
+      {freeze, {.effect = ServerOutage{}, .at = 21min + 30s, .duration = 10s}},
+      {{.effect = Freeze{}, .at = full.duration - 1min, .duration = 10s}}};
+  for (const std::vector<Event>& events : event_lists) {
+    full.events = events;
+    EXPECT_TRUE(check_scaled_duration(full, scale_duration(full, 10min)));
+    EXPECT_FALSE(check_scaled_duration(full, scale_duration(full, 30s)));
+  }
+}
+
 }  // namespace
 }  // namespace curlew::sim
