@@ -9,6 +9,7 @@ a later use, damaged blocks), or that excused a step by default (configured addr
 
 `FleetModelTest` draws fleets of 2 to 4 real `Host`s with steps, refusals, reboots, outages, detours, freezes, slow polls, partitions, replaced servers, false declarations, damage, expiry and backups.
 Its oracle uses only the ground truth: a wrong answer must fail if one boot of any host has present records of its error and of a later one. It also fails if half of the right answers do.
+A second variant adds local faults: a host that keeps replaced servers, and system clocks that are corrected after a boot. Both also fail on a step in a steady fleet.
 
 ## Options
 
@@ -53,8 +54,10 @@ Both versions give identical reports for histories of the real 0.5.0 and 0.6.0 w
 ## Still open
 
 - **A step below the resolution.** A variant without damage passed wrong answers in 2 of 2,000 fleets. In both, the only host that was up polled three servers every 16 s, and had no proof for over 3 minutes around a step of 20 or 30 ms.
-  An oscillator that is 100 ppm off gives the same records.
-- **A host that keeps replaced servers** and sees no step keeps its grade. The records show two steady sets of servers that disagree, and not which one is right.
+  So does seed 41371 with local faults, where detours hide steps of 20 ms. An oscillator that is 100 ppm off gives the same records.
+- **Damage of about one block's size** at the end of a boot counts as a torn append. In seed 50092 with local faults, it covered five short blocks with a step.
+  A power loss during one append gives the same file.
+- **[Servers that a host left](bug-fleet-audit-passes-abandoned-servers.md)** stay in doubt if they are corrected while no host that polls them is up.
 - **A disproof that a power loss took,** if the declarations and the round trips are unchanged afterward: see [its two worlds](bug-audit-loses-unwritten-disproof.md). Doubting every power loss was not built.
   `restamp` has no second bound and no fleet, so it would refuse all earlier values of such a host.
 - **An expiry** deletes a witness's quiet blocks, so a freeze can count as a step again. It also deletes damaged blocks, and with them the doubt.

@@ -3,7 +3,6 @@
 #include <filesystem>
 #include <map>
 #include <optional>
-#include <set>
 #include <string>
 
 #include "audit/timeline.h"
@@ -17,15 +16,16 @@ class CloneDetector {
  public:
   /// Blocks are added in the order of the history, which has equal blocks once.
   void add_block(const StoredBlock& stored);
+  /// Call instead for each further copy of a block.
+  void add_answers(const StoredBlock& stored);
 
   /// Fails with the names of two such directories.
   [[nodiscard]] Result<> check_directories() const;
 
  private:
   struct Boot {
-    /// From the first to the last start of an answering segment.
-    std::optional<Period> period;
-    std::set<std::filesystem::path> directories;
+    /// From the first to the last start of an answering segment that the directory has.
+    std::map<std::filesystem::path, Period> periods_by_directory;
     /// Whether the operator let it serve times that an earlier boot had served.
     bool has_consent = false;
   };
@@ -36,6 +36,8 @@ class CloneDetector {
     std::filesystem::path directory;
     CounterTicks last_counter = 0;
   };
+
+  [[nodiscard]] static Result<> check_boots(const Boot& left, const Boot& right);
 
   std::map<std::string, Boot> boots_by_id_;
   SampledBlock last_block_;

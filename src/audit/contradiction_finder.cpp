@@ -84,7 +84,7 @@ HostEvidence ContradictionFinder::make_evidence() const {
   HostEvidence evidence{steps_.get_steps(), tenure_tracker_.get_tenures(),
                         declaration_tracker_.get_disproofs(), declaration_tracker_.get_uses()};
   for (ServerStep& step : evidence.steps) {
-    tenure_tracker_.remove_rejected_votes(step);
+    tenure_tracker_.move_abandoned_votes(step);
   }
   std::erase_if(evidence.uses, std::mem_fn(&RecordedUse::is_disproved));
   evidence.relay_tags = relay_tracker_.get_own_tags();
@@ -124,6 +124,15 @@ void ContradictionFinder::update_run(const HistoryBlock& block, BlockTransition 
     last_fresh_time_.reset();
     max_fresh_ticks_ = 0;
   }
+  if (transition >= BlockTransition::kReboot) {
+    max_system_time_ = {};
+  }
+  if (boot_counter_) {
+    max_system_time_ = std::max(max_system_time_, block.system_time);
+    for (const ClockSample& sample : block.clock_samples) {
+      max_system_time_ = std::max(max_system_time_, UnixTime{Duration{sample.system_time_ns}});
+    }
+  }
 }
 
 void ContradictionFinder::add_block(const HistoryBlock& block, const Segment& later_estimate) {
@@ -140,7 +149,7 @@ void ContradictionFinder::add_block(const HistoryBlock& block, const Segment& la
   restore_trackers(block, transition);
   const Period block_period = dater_.visit_records(
       block, [this](const ServedSpan& span) { add_span(span); },
-      [&](const AlarmRecord& record) { add_alarm(record, block); });
+      [&](const AlarmRecord& record) { add_alarm(record); });
   // A run without an estimate gave no answer, and the system clock must not extend a use.
   const Period period = dater_.has_estimate() || !last_answer_period_
                             ? holdover_tracker_.include_recovered_answers(block_period)
@@ -186,6 +195,10 @@ void ContradictionFinder::add_periods(const ContradictionFinder& other) {
   });
 }
 
+void ContradictionFinder::add_damaged_period(const Period& period) {
+  periods_by_cause_[FailureCause::kMissingRecords].add_period(period);
+}
+
 bool ContradictionFinder::is_contradicted(UnixTime served_time) const {
   return std::ranges::any_of(periods_by_cause_, [served_time](const auto& entry) {
     return entry.second.contains(served_time);
@@ -209,7 +222,7 @@ PeriodSet ContradictionFinder::list_unrefined_periods() const {
   return periods;
 }
 
-void ContradictionFinder::add_alarm(const AlarmRecord& record, const HistoryBlock& block) {
+void ContradictionFinder::add_alarm(const AlarmRecord& record) {
   const Alarm& alarm = record.alarm;
   was_behind_served_time_ |= alarm.kind == AlarmKind::kBehindServedTime;
   if (!alarm.is_active) {
@@ -227,9 +240,9 @@ void ContradictionFinder::add_alarm(const AlarmRecord& record, const HistoryBloc
   } else if (const auto wait =
                  parse_refused_jump(alarm, "the servers are ", " behind the saved ceiling");
              wait && boot_counter_ && unanswered_steps_.get_steps().empty()) {
-    // The ceiling leads the last save, which can follow the last record, or is the system time.
-    const UnixTime latest_ceiling =
-        std::max(previous_boot_end_ + 2 * kCeilingLead, block.system_time);
+    // The ceiling is the system time at a daemon's start, or leads the host's time at its last
+    // save. If that save followed the last record, the step is larger than this shows.
+    const UnixTime latest_ceiling = std::max(previous_boot_end_ + kCeilingLead, max_system_time_);
     const UnixTime latest_time =
         add_to_time(latest_ceiling.time_since_epoch().count(), -to_nanoseconds(*wait));
     check_step_across_reboot(latest_time.time_since_epoch().count(), 0, unanswered_steps_);

@@ -32,6 +32,8 @@ class ContradictionFinder {
 
   /// Adds the contradicted periods of `other`.
   void add_periods(const ContradictionFinder& other);
+  /// Counts `period` as contradicted, because damaged blocks may have contradicted it.
+  void add_damaged_period(const Period& period);
 
   [[nodiscard]] bool is_contradicted(UnixTime served_time) const;
 
@@ -80,7 +82,7 @@ class ContradictionFinder {
   /// Call before a block that does not continue its predecessor.
   void add_interruption();
   void add_span(const ServedSpan& span);
-  void add_alarm(const AlarmRecord& record, const HistoryBlock& block);
+  void add_alarm(const AlarmRecord& record);
   void add_answer(const ServedSpan& span);
   /// For a segment that has limits, but no answer.
   void add_wide_span(const ServedSpan& span);
@@ -146,6 +148,8 @@ class ContradictionFinder {
   UnixTime previous_boot_end_;
   /// Its first recorded counter value, until it has answered.
   std::optional<CounterTicks> boot_counter_;
+  /// The highest recorded system time before it has answered.
+  UnixTime max_system_time_;
   bool was_behind_served_time_ = false;
 
   // The current run of the counter.
@@ -163,6 +167,8 @@ class ContradictionFinder {
   std::optional<CounterTicks> anchor_counter_;
   /// Of the last forward_jump alarm.
   std::optional<CounterTicks> refusal_counter_;
+  /// The servers at that alarm, which may have replaced those of the last quorum.
+  PolledServers refused_servers_;
   /// The start of the first segment without limits since the last answer.
   std::optional<UnixTime> withheld_time_;
   /// Whether the host has reported a contradiction since `last_answering_segment_`.

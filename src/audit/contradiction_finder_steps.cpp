@@ -74,6 +74,7 @@ void ContradictionFinder::add_refused_jump(CounterTicks counter, Duration jump) 
   proof.latest_ns = proof.target_time_ns + kMaxBoundNs;
   refusal_counter_ = counter;
   check_wide_step(proof);
+  refused_servers_ = tenure_tracker_.get_tenures().back().servers;
 }
 
 void ContradictionFinder::check_wide_step(const Segment& proof) {
@@ -123,7 +124,8 @@ bool ContradictionFinder::check_interval(const SegmentInterval& interval, const 
             .uncertainty_ns = change.uncertainty_ns,
             .interval = period,
             .previous_end = is_refused_time ? last_span_end_ : period.end,
-            .next_time = next_time},
+            .next_time = next_time,
+            .servers = is_refused_time ? refused_servers_ : PolledServers{}},
            log);
   return true;
 }

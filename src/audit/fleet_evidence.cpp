@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 
 #include "estimator/bound/fault_model.h"
 #include "host/identity/server_identity.h"
@@ -80,9 +81,83 @@ Period find_affected_period(const ServerTenure& tenure, const ServerStep& step,
   return doubted_period.intersect_with({tenure.period.begin, tenure.period.end + kLiarWindow});
 }
 
+/// Returns the number of abandoned votes of `step` whose address satisfies `is_counted`.
+std::size_t count_abandoned_votes(const ServerStep& step, const auto& is_counted) {
+  std::set<std::string_view> votes;
+  for (const auto& [address, vote] : step.abandoned_votes) {
+    if (!is_device_address(address) && is_counted(address)) {
+      votes.insert(vote);
+    }
+  }
+  return votes.size();
+}
+
+/// Returns the first time by which a host with `tenure` has accepted more than f of the abandoned
+/// votes of `step`, counted from `begin`, or else the end of kAllTime.
+UnixTime find_acceptance_time(const ServerTenure& tenure, const ServerStep& step, UnixTime begin) {
+  begin = std::max(begin, tenure.period.begin);
+  std::map<std::string_view, UnixTime> times_by_address;
+  for (const PolledPath& path : tenure.paths) {
+    const std::optional<Period> rejection = path.rejected_periods.find_next_period(begin);
+    const UnixTime time = rejection && rejection->begin <= begin ? rejection->end : begin;
+    if (time < tenure.period.end) {
+      times_by_address.emplace(path.address, time);
+    }
+  }
+  UnixTime first_time = kAllTime.end;
+  for (const UnixTime time : std::views::values(times_by_address)) {
+    const auto is_accepted = [&](const std::string& address) {
+      const auto entry = times_by_address.find(address);
+      return entry != times_by_address.end() && entry->second <= time;
+    };
+    if (time < first_time && count_abandoned_votes(step, is_accepted) > step.servers.liar_count) {
+      first_time = time;
+    }
+  }
+  return first_time;
+}
+
+/// Returns the part of `doubted_period` in which a host with `tenure` may have followed the
+/// abandoned servers of `step`.
+Period find_abandoned_period(const ServerTenure& tenure, const ServerStep& step,
+                             const Period& doubted_period) {
+  if (doubted_period.is_empty() ||
+      find_acceptance_time(tenure, step, step.interval.end) >= doubted_period.end) {
+    return {};
+  }
+  const UnixTime last_fresh_time =
+      add_to_time(tenure.period.end.time_since_epoch().count(), tenure.get_max_exchange_age_ns());
+  return doubted_period.intersect_with({tenure.period.begin, last_fresh_time});
+}
+
+/// Returns whether the size of `measured` is known, and may be that of `step`.
+bool has_size_of(const ServerStep& measured, const ServerStep& step) {
+  return measured.uncertainty_ns && (measured.size_ns > 0) == (step.size_ns > 0) &&
+         (step.uncertainty_ns ? std::abs(measured.size_ns - step.size_ns) <=
+                                    *measured.uncertainty_ns + *step.uncertainty_ns
+                              : measured.size_ns <= step.size_ns + *measured.uncertainty_ns);
+}
+
+bool is_step_refuted(const HostEvidence& host, const ServerStep& step,
+                     std::span<const HostEvidence> hosts) {
+  return std::ranges::any_of(hosts, [&](const HostEvidence& other) {
+    return &other != &host &&
+           std::ranges::any_of(other.tenures, [&step](const ServerTenure& tenure) {
+             return refutes_step(tenure, step);
+           });
+  });
+}
+
 }  // namespace
 
 FleetEvidence::FleetEvidence(std::span<const HostEvidence> hosts) {
+  for (const HostEvidence& host : hosts) {
+    for (const ServerStep& step : host.steps) {
+      if (is_step_refuted(host, step, hosts)) {
+        refuted_steps_.insert(&step);
+      }
+    }
+  }
   for (const HostEvidence& host : hosts) {
     add_steps(host, hosts);
     for (const DeclarationDisproof& disproof : host.disproofs) {
@@ -97,55 +172,112 @@ FleetEvidence::FleetEvidence(std::span<const HostEvidence> hosts) {
 
 void FleetEvidence::add_steps(const HostEvidence& host, std::span<const HostEvidence> hosts) {
   for (const ServerStep& step : host.steps) {
-    const auto is_witness = [&](const HostEvidence& other) {
-      return &other != &host &&
-             std::ranges::any_of(other.tenures, [&step](const ServerTenure& tenure) {
-               return refutes_step(tenure, step);
-             });
-    };
-    if (std::ranges::any_of(hosts, is_witness)) {
-      refuted_steps_.insert(&step);
+    if (step.partner_index && std::ranges::any_of(hosts, [&](const HostEvidence& other) {
+          return &other != &host && has_unrecorded_partner(host, step, other);
+        })) {
+      invalid_pair_steps_.insert({&step, &host.steps[*step.partner_index]});
     }
   }
   for (const ServerStep& step : host.steps) {
-    const bool has_refuted_partner =
-        step.partner_index && refuted_steps_.contains(&host.steps[*step.partner_index]);
+    const bool has_lost_partner =
+        invalid_pair_steps_.contains(&step) ||
+        (step.partner_index && refuted_steps_.contains(&host.steps[*step.partner_index]));
     const Period period =
-        has_refuted_partner ? Period{kAllTime.begin, step.interval.end} : step.doubted_period;
-    if (!refuted_steps_.contains(&step) && !period.is_empty()) {
-      steps_by_addresses_[step.servers.addresses].push_back({&host, &step, period});
+        has_lost_partner ? Period{kAllTime.begin, step.interval.end} : step.doubted_period;
+    if (refuted_steps_.contains(&step) || period.is_empty()) {
+      continue;
+    }
+    RecordedStep& recorded = steps_by_addresses_[step.servers.addresses].emplace_back(
+        RecordedStep{&host, &step, period});
+    if (count_abandoned_votes(step, [](const std::string& /*address*/) { return true; }) >
+        step.servers.liar_count) {
+      recorded.abandonment_end = find_abandonment_end(host, step, hosts);
     }
   }
 }
 
-bool FleetEvidence::has_recorded_step(const HostEvidence& host, const ServerStep& step) const {
-  return std::ranges::any_of(host.steps, [&](const ServerStep& own) {
-    const bool has_same_size =
-        own.uncertainty_ns &&
-        (step.uncertainty_ns
-             ? std::abs(own.size_ns - step.size_ns) <= *own.uncertainty_ns + *step.uncertainty_ns
-             : own.size_ns <= step.size_ns + *own.uncertainty_ns);
-    return has_same_size && (own.size_ns > 0) == (step.size_ns > 0) &&
-           !own.interval.intersect_with(step.interval).is_empty() && !refuted_steps_.contains(&own);
+const ServerStep* FleetEvidence::find_recorded_step(const HostEvidence& host,
+                                                    const ServerStep& step) const {
+  const auto recorded = std::ranges::find_if(host.steps, [&](const ServerStep& own) {
+    return has_size_of(own, step) && !own.interval.intersect_with(step.interval).is_empty() &&
+           !refuted_steps_.contains(&own);
   });
+  return recorded == host.steps.end() ? nullptr : &*recorded;
+}
+
+bool FleetEvidence::has_unrecorded_partner(const HostEvidence& host, const ServerStep& step,
+                                           const HostEvidence& other) const {
+  const ServerStep* const other_step = find_recorded_step(other, step);
+  if (other_step == nullptr || !other_step->partner_index) {
+    return false;
+  }
+  const ServerStep& partner = other.steps[*other_step->partner_index];
+  return !refuted_steps_.contains(&partner) && find_recorded_step(host, partner) == nullptr;
+}
+
+bool FleetEvidence::has_abandoned_servers(const ServerStep& later, const ServerStep& step) const {
+  const auto has_stepped = [&later](const std::string& address) {
+    return later.accepted_votes.contains(address);
+  };
+  return !refuted_steps_.contains(&later) &&
+         count_abandoned_votes(step, has_stepped) > step.servers.liar_count;
+}
+
+UnixTime FleetEvidence::find_abandonment_end(const HostEvidence& host, const ServerStep& step,
+                                             std::span<const HostEvidence> hosts) const {
+  UnixTime end = kAllTime.end;
+  for (const ServerTenure& tenure : host.tenures) {
+    end = std::min(end, find_acceptance_time(tenure, step, get_witness_period(tenure, step).end));
+  }
+  for (const HostEvidence& other : hosts) {
+    for (const ServerStep& later : other.steps) {
+      if (&other == &host || later.interval.end < step.interval.begin ||
+          later.interval.end >= end || !has_abandoned_servers(later, step)) {
+        continue;
+      }
+      const auto confirms_step = [&](const HostEvidence& third) {
+        const ServerStep* const recorded = find_recorded_step(third, later);
+        return &third != &other && recorded != nullptr && has_abandoned_servers(*recorded, step);
+      };
+      // A step of another size may have come first, or may be a freeze.
+      if (has_size_of(later, step) || (later.interval.begin >= step.interval.end &&
+                                       (later.size_ns < 0 || later.is_freeze_detectable ||
+                                        std::ranges::any_of(hosts, confirms_step)))) {
+        end = later.interval.end;
+      }
+    }
+  }
+  return end;
+}
+
+void FleetEvidence::regrade_own_steps(const HostEvidence& host, ExternalEvidence& evidence) const {
+  for (const ServerStep& step : host.steps) {
+    if (refuted_steps_.contains(&step)) {
+      if (step.size_ns > 0) {
+        evidence.freeze_times.insert(step.next_time);
+      }
+    } else if (invalid_pair_steps_.contains(&step)) {
+      evidence.stepped_periods.add_period({kAllTime.begin, step.previous_end});
+    }
+  }
 }
 
 ExternalEvidence FleetEvidence::find_external_evidence(const HostEvidence& host) const {
   ExternalEvidence evidence;
-  for (const ServerStep& step : host.steps) {
-    if (step.size_ns > 0 && refuted_steps_.contains(&step)) {
-      evidence.freeze_times.insert(step.next_time);
-    }
-  }
+  regrade_own_steps(host, evidence);
   for (const ServerTenure& tenure : host.tenures) {
     for (const auto& [addresses, steps] : steps_by_addresses_) {
       if (count_shared_servers(addresses, tenure.servers) <= tenure.servers.liar_count) {
         continue;
       }
-      for (const auto& [other_host, step, doubted_period] : steps) {
-        if (other_host != &host && !has_recorded_step(host, *step)) {
-          evidence.stepped_periods.add_period(find_affected_period(tenure, *step, doubted_period));
+      for (const auto& [other_host, step, doubted_period, abandonment_end] : steps) {
+        // A host that has recorded the step has drawn its own conclusion.
+        if (other_host == &host || find_recorded_step(host, *step) != nullptr) {
+          continue;
         }
+        evidence.stepped_periods.add_period(find_affected_period(tenure, *step, doubted_period));
+        evidence.stepped_periods.add_period(
+            find_abandoned_period(tenure, *step, {doubted_period.begin, abandonment_end}));
       }
     }
   }

@@ -28,6 +28,10 @@ struct PolledPath {
   Duration round_trip{};
   /// When the host did not accept the server, as if it was silent or outvoted.
   PeriodSet rejected_periods;
+
+  [[nodiscard]] std::string get_vote_name() const {
+    return group.empty() ? address : "group " + group;
+  }
 };
 
 /// A period in which a host had one set of servers.
@@ -87,18 +91,35 @@ class FleetEvidence {
   struct RecordedStep {
     const HostEvidence* host;
     const ServerStep* step;
-    /// That of the step, unless its partner is refuted.
+    /// That of the step, unless its partner is refuted or its pair is invalid.
     Period doubted_period;
+    /// Until when its abandoned servers are in doubt. Is the start of kAllTime if they have at most
+    /// f votes.
+    UnixTime abandonment_end = kAllTime.begin;
   };
 
-  /// Adds the steps of `host`, as refuted if another of `hosts` shows that its servers were steady.
   void add_steps(const HostEvidence& host, std::span<const HostEvidence> hosts);
-  /// Returns whether `host` has recorded `step` too, and so has drawn its own conclusion.
-  [[nodiscard]] bool has_recorded_step(const HostEvidence& host, const ServerStep& step) const;
+  /// Adds the freezes and the invalid pairs among the steps of `host` to `evidence`.
+  void regrade_own_steps(const HostEvidence& host, ExternalEvidence& evidence) const;
+  /// Returns the record that `host` has of `step`, or null.
+  [[nodiscard]] const ServerStep* find_recorded_step(const HostEvidence& host,
+                                                     const ServerStep& step) const;
+  /// Returns whether `other` pairs `step` of `host` with a step that `host` has not recorded.
+  [[nodiscard]] bool has_unrecorded_partner(const HostEvidence& host, const ServerStep& step,
+                                            const HostEvidence& other) const;
+  /// Returns whether more than f abandoned votes of `step` may have made `later`.
+  [[nodiscard]] bool has_abandoned_servers(const ServerStep& later, const ServerStep& step) const;
+  /// Returns the first time at which a record shows that the abandoned servers of `step` have
+  /// stepped, or at which `host` accepts them again.
+  [[nodiscard]] UnixTime find_abandonment_end(const HostEvidence& host, const ServerStep& step,
+                                              std::span<const HostEvidence> hosts) const;
 
   /// The steps that no other host refutes, by their servers' addresses.
   std::map<std::set<std::string>, std::vector<RecordedStep>> steps_by_addresses_;
   std::set<const ServerStep*> refuted_steps_;
+  /// Both steps of each pair that has_unrecorded_partner(). Its host may have begun on the wrong
+  /// time, and taken the correction for the error.
+  std::set<const ServerStep*> invalid_pair_steps_;
   /// The address and the declared round trip of each.
   std::set<std::pair<std::string, Duration>> disproved_declarations_;
 };

@@ -46,7 +46,13 @@ Result<AuditReport> audit_host(std::span<const std::filesystem::path> state_dire
         ++foreign_block_counts[stored.block.counter_identity.machine_id];
       }
     };
-    CURLEW_ASSIGN_OR_RETURN(const auto file_defects, read_history(files, add_block));
+    const auto add_duplicate = [&](const StoredBlock& stored) {
+      if (is_from_machine(stored.block, machine_id)) {
+        clone_detector.add_answers(stored);
+      }
+    };
+    CURLEW_ASSIGN_OR_RETURN(const auto file_defects,
+                            read_history(files, add_block, {}, add_duplicate));
     for (const auto& [foreign_id, block_count] : foreign_block_counts) {
       defects.push_back(fmt::format("{}: ignored {} blocks of another machine, ID {}",
                                     files.front().path.parent_path().string(), block_count,
@@ -68,7 +74,8 @@ Result<AuditReport> audit_host(std::span<const std::filesystem::path> state_dire
     }
     if (report) {
       report->host.state_directory = state_directories.front();
-      report->host.has_damaged_end = file_defects.may_hide_evidence(report->host.period.begin);
+      report->host.has_damaged_end =
+          file_defects.find_last_doubted_time() >= report->host.period.begin;
       report->host.defects = std::move(defects);
     }
     return report;

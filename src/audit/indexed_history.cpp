@@ -148,6 +148,13 @@ Result<IndexedHistory> IndexedHistory::index_files(
         alias_scanner.find_contradictions(files, checkpoints, history.selection_.stop_token));
     history.finder_.add_periods(finder);
   }
+  if (const std::optional<UnixTime> last_time = defects.find_last_doubted_time()) {
+    history.finder_.add_damaged_period(
+        {kAllTime.begin, std::min(*last_time, kAllTime.end) + Duration{1}});
+    history.defects_.emplace_back(
+        "the damaged blocks may hide a step of the servers, so all earlier times count as "
+        "contradicted; pass an intact copy of the history");
+  }
   history.unrefined_periods_ =
       std::make_shared<PeriodSet>(history.finder_.list_unrefined_periods());
   return history;

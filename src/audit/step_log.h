@@ -23,6 +23,9 @@ struct PolledServers {
   bool operator==(const PolledServers&) const = default;
 };
 
+/// The name of the vote of each address. The servers of one group have one vote.
+using VotesByAddress = std::map<std::string, std::string>;
+
 /// A change of a host's time that no oscillator explains, and that its servers may have made.
 struct ServerStep {
   double size_ns = 0;
@@ -40,10 +43,16 @@ struct ServerStep {
   Period doubted_period;
   /// Those on which the time before the step may rest.
   PolledServers servers;
-  /// The vote of each address that the host accepted on both sides of the step.
-  std::map<std::string, std::string> accepted_votes;
+  /// Those that the host accepted on both sides of the step.
+  VotesByAddress accepted_votes;
+  /// Those that it left for other servers at the step. They may still have the earlier time.
+  VotesByAddress abandoned_votes;
+  /// Whether the machine would have reported a freeze.
+  bool is_freeze_detectable = false;
   /// Of the block with the first proof after the step, as TenureTracker counts.
   std::uint64_t block_number = 0;
+  /// Of that block's servers.
+  std::size_t tenure_index = 0;
   /// The index of the step that undoes this one, or that this one undoes.
   std::optional<std::size_t> partner_index;
 

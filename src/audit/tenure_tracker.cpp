@@ -14,10 +14,19 @@ bool is_accepted(const StatusRecord& status, std::size_t server_index) {
          status.verdicts[server_index] == ServerVerdict::kAccepted;
 }
 
+/// Returns whether `tenure` had fresh answers after the exchanges with earlier servers had expired.
+bool has_own_quorum(const ServerTenure& tenure) {
+  return std::ranges::any_of(tenure.stable_periods, [&tenure](const StablePeriod& stable) {
+    return stable.period.end - kDetectionDelay > tenure.period.begin &&
+           to_nanoseconds(stable.period.get_duration()) > tenure.get_max_exchange_age_ns();
+  });
+}
+
 }  // namespace
 
 void TenureTracker::start_block(const HistoryBlock& block) {
   ++block_number_;
+  is_freeze_detectable_ = block.is_freeze_detectable.value_or(false);
   update_tenure(block);
   accepted_mask_.reset();
   for (std::size_t index = 0; has_paths_ && index < block.servers.size(); ++index) {
@@ -113,29 +122,49 @@ void TenureTracker::describe_step(ServerStep& step) {
   step.interval.begin =
       add_to_time(std::min(step.interval.begin, quorum_.time).time_since_epoch().count(),
                   -tenure.get_max_exchange_age_ns());
-  step.servers = tenure.servers;
+  step.servers.addresses.insert(tenure.servers.addresses.begin(), tenure.servers.addresses.end());
+  step.servers.liar_count = tenure.servers.liar_count;
   for (std::size_t index = 0; index < tenure.paths.size(); ++index) {
     if (const PolledPath& path = tenure.paths[index];
         quorum_.accepted_mask[index] && !path.address.empty()) {
-      step.accepted_votes[path.address] = path.group.empty() ? path.address : "group " + path.group;
+      step.accepted_votes[path.address] = path.get_vote_name();
     }
   }
+  step.abandoned_votes = step.accepted_votes;
   // After a reload, the quorum and the verdicts can still be those of the replaced servers.
   for (std::size_t index = quorum_.tenure_index;
        index > 1 && tenures_[index - 1].period.end + kLiarWindow >= quorum_.time; --index) {
-    const std::set<std::string>& addresses = tenures_[index - 1].servers.addresses;
+    const ServerTenure& previous = tenures_[index - 1];
+    for (const PolledPath& path : previous.paths) {
+      if (!path.address.empty() && !has_own_quorum(tenure) &&
+          !path.rejected_periods.contains(previous.period.end - Duration{1})) {
+        step.abandoned_votes[path.address] = path.get_vote_name();
+      }
+    }
+    const std::set<std::string>& addresses = previous.servers.addresses;
     step.servers.addresses.insert(addresses.begin(), addresses.end());
     std::erase_if(step.accepted_votes,
                   [&addresses](const auto& entry) { return !addresses.contains(entry.first); });
   }
+  step.is_freeze_detectable = is_freeze_detectable_;
+  step.tenure_index = tenures_.size() - 1;
   step.block_number = block_number_;
   accepted_addresses_by_block_.try_emplace(block_number_);
 }
 
-void TenureTracker::remove_rejected_votes(ServerStep& step) const {
+void TenureTracker::move_abandoned_votes(ServerStep& step) const {
   const std::set<std::string>& addresses = accepted_addresses_by_block_.at(step.block_number);
   std::erase_if(step.accepted_votes,
                 [&addresses](const auto& entry) { return !addresses.contains(entry.first); });
+  // A server that is only silent may have stepped too, unless another one gave the later time.
+  const bool has_new_server = std::ranges::any_of(addresses, [&step](const std::string& address) {
+    return !step.abandoned_votes.contains(address);
+  });
+  const PolledServers& later_servers = tenures_[step.tenure_index].servers;
+  std::erase_if(step.abandoned_votes, [&](const auto& entry) {
+    return addresses.contains(entry.first) ||
+           (!has_new_server && later_servers.addresses.contains(entry.first));
+  });
 }
 
 }  // namespace curlew

@@ -28,10 +28,11 @@ class TenureTracker {
   /// Marks the current servers as those before the next step. They proved `time`.
   void mark_quorum(UnixTime time) { quorum_ = {tenures_.size() - 1, accepted_mask_, time}; }
   /// Extends the interval of `step`, which is in the current block, back to the marked quorum, and
-  /// sets its servers and the votes that the host accepted before it.
+  /// adds its servers and the votes that the host accepted before it.
   void describe_step(ServerStep& step);
-  /// Removes the votes of `step` that the host did not accept after it. Call after the last block.
-  void remove_rejected_votes(ServerStep& step) const;
+  /// Separates the votes of `step` by whether the host accepted them after it. Call after the last
+  /// block.
+  void move_abandoned_votes(ServerStep& step) const;
 
   [[nodiscard]] const std::vector<ServerTenure>& get_tenures() const { return tenures_; }
 
@@ -53,6 +54,8 @@ class TenureTracker {
   std::vector<ServerTenure> tenures_{{.period = kNoPeriod}};
   /// Whether the servers of the current block are the paths of the last tenure.
   bool has_paths_ = false;
+  /// Of the current block.
+  bool is_freeze_detectable_ = false;
   /// At the start of the current block.
   PathMask accepted_mask_;
   Quorum quorum_;

@@ -73,10 +73,14 @@ void HistoryDefects::remove_restored_damage(std::span<const HistoryFile> files) 
   });
 }
 
-bool HistoryDefects::may_hide_evidence(UnixTime begin) const {
-  return std::ranges::any_of(unresolved_damage_, [begin](const Damage& damage) {
-    return !damage.has_successor || begin <= UnixTime{Duration{damage.last_answer_ns}};
-  });
+std::optional<UnixTime> HistoryDefects::find_last_doubted_time() const {
+  std::optional<UnixTime> last_time;
+  for (const Damage& damage : unresolved_damage_) {
+    const UnixTime time =
+        damage.has_successor ? UnixTime{Duration{damage.last_answer_ns}} : UnixTime::max();
+    last_time = std::max(last_time.value_or(time), time);
+  }
+  return last_time;
 }
 
 }  // namespace curlew

@@ -38,9 +38,10 @@ class HistoryDefects {
   /// Call after the last block. Removes the damage of which `files` have an intact copy.
   void remove_restored_damage(std::span<const HistoryFile> files);
 
-  /// Returns whether damaged blocks may have contradicted an answer from `begin` on. Only a later
-  /// quorum in the same run of the counter shows a step that they had.
-  [[nodiscard]] bool may_hide_evidence(UnixTime begin) const;
+  /// Returns the last served time that damaged blocks may have contradicted, which can be
+  /// UnixTime::max(). Only a later quorum in the same run of the counter shows a step that they
+  /// had.
+  [[nodiscard]] std::optional<UnixTime> find_last_doubted_time() const;
 
   /// "FILE: cause" for each.
   std::vector<std::string> messages;

@@ -131,7 +131,8 @@ FileSequence& select_sequence(std::list<FileSequence>& sequences, const CounterR
 
 HistoryDefects merge_history_files(std::span<const HistoryFile> files,
                                    const StoredBlockHandler& handle_block,
-                                   const std::stop_token& stop_token) {
+                                   const std::stop_token& stop_token,
+                                   const StoredBlockHandler& handle_duplicate) {
   HistoryDefects defects;
   std::list<FileSequence> sequences = open_sequences(files, defects);
   CounterRunKey run_key;
@@ -142,9 +143,14 @@ HistoryDefects merge_history_files(std::span<const HistoryFile> files,
     defects.record_intact_block(stored);
     run_key = stored.block.get_run_key();
     sequences.remove_if([&](FileSequence& other) {
-      return &other != &selected &&
-             std::ranges::equal(other.stream.get_current().bytes, stored.bytes) &&
-             !other.read_next_block();
+      if (&other == &selected ||
+          !std::ranges::equal(other.stream.get_current().bytes, stored.bytes)) {
+        return false;
+      }
+      if (handle_duplicate) {
+        handle_duplicate(other.stream.get_current());
+      }
+      return !other.read_next_block();
     });
     sequences.remove_if(
         [&](FileSequence& other) { return &other == &selected && !other.read_next_block(); });
@@ -160,13 +166,14 @@ HistoryDefects merge_history_files(std::span<const HistoryFile> files,
 
 Result<HistoryDefects> read_history(std::span<const HistoryFile> files,
                                     const StoredBlockHandler& handle_block,
-                                    const std::stop_token& stop_token) {
+                                    const std::stop_token& stop_token,
+                                    const StoredBlockHandler& handle_duplicate) {
   bool has_block = false;
   const auto forward_block = [&](const StoredBlock& stored) {
     has_block = true;
     handle_block(stored);
   };
-  HistoryDefects defects = merge_history_files(files, forward_block, stop_token);
+  HistoryDefects defects = merge_history_files(files, forward_block, stop_token, handle_duplicate);
   const std::string directory = files.empty() ? "" : files.front().path.parent_path();
   if (stop_token.stop_requested()) {
     return make_failure("{}: reading was cancelled", directory);

@@ -16,15 +16,18 @@ using StoredBlockHandler = std::function<void(const StoredBlock& stored)>;
 /// Calls `handle_block` for the union of the intact blocks in `files`, in the order in which they
 /// were written. The files may be from several directories and series, and may overlap. Within a
 /// series, their numbers give the order; between series, the counter does within one run, and the
-/// time otherwise. Ends early after a stop request.
+/// time otherwise. Ends early after a stop request. Calls `handle_duplicate`, if set, for each
+/// further copy of a block.
 [[nodiscard]] HistoryDefects merge_history_files(std::span<const HistoryFile> files,
                                                  const StoredBlockHandler& handle_block,
-                                                 const std::stop_token& stop_token = {});
+                                                 const std::stop_token& stop_token = {},
+                                                 const StoredBlockHandler& handle_duplicate = {});
 
 /// As merge_history_files(), but fails after a stop request, and without any intact block.
 [[nodiscard]] Result<HistoryDefects> read_history(std::span<const HistoryFile> files,
                                                   const StoredBlockHandler& handle_block,
-                                                  const std::stop_token& stop_token = {});
+                                                  const std::stop_token& stop_token = {},
+                                                  const StoredBlockHandler& handle_duplicate = {});
 
 /// Calls `handle_block` for each intact block in `extent`. Fails if the file no longer has it.
 [[nodiscard]] Result<> read_history_extent(const HistoryExtent& extent,

@@ -30,6 +30,9 @@ struct FleetWorld {
   bool is_partitioned = false;
   /// If set, each host gets the same false declarations, which a queue may hide from it.
   bool has_false_declarations = false;
+  /// If set, a host may keep replaced servers, which then keep their error, and may boot with a
+  /// system clock that is ahead.
+  bool has_local_faults = false;
 
   [[nodiscard]] static FleetWorld draw_world(std::mt19937& random) {
     std::vector<Duration> errors{20ms, -30ms, 200ms, -300ms, 5s, -18s};
@@ -77,6 +80,10 @@ class ModelHost : public RecordedHistoryTest {
 
   void record_history() {
     start_epoch(0);
+    if (world_.has_local_faults) {
+      settings.system_time = true_time;
+      settings.freeze_detection = FreezeDetection::kNone;
+    }
     start_host();
     if (world_.has_false_declarations) {
       record_false_declarations();
@@ -86,6 +93,12 @@ class ModelHost : public RecordedHistoryTest {
       record_epoch_change(index);
     }
     record_freeze(world_.duration - 7min + 150s);
+    if (world_.has_local_faults && draw_event(2)) {
+      run_until(world_.duration - 2min);
+      stop_host();
+      run_for(5s);
+      start_host_before_clock_correction(1min + draw_duration(480));
+    }
     run_until(world_.duration);
     stop_host();
   }
@@ -195,6 +208,9 @@ class ModelHost : public RecordedHistoryTest {
   std::vector<Answer> answers;
   std::vector<std::filesystem::path> state_directories;
   bool is_damaged = false;
+  bool was_frozen = false;
+  /// Set for at most one host. The equal freezes of two would look like a step of their servers.
+  bool keeps_servers = false;
 
  private:
   static constexpr const char* kSeries = "0123456789abcdef";
@@ -222,8 +238,11 @@ class ModelHost : public RecordedHistoryTest {
   }
 
   void start_epoch(std::size_t index) {
-    epoch_index_ = index;
     const ServerEpoch& epoch = world_.epochs[index];
+    if (keeps_servers && epoch.address_generation != world_.epochs[0].address_generation) {
+      return;
+    }
+    epoch_index_ = index;
     set_server_errors(world_.is_partitioned ? 3 : 6, epoch.error);
     if (index == 0) {
       set_link_state(true);
@@ -270,6 +289,7 @@ class ModelHost : public RecordedHistoryTest {
     set_link_state(true);
     set_reverse_delay(100us);
     if (!host) {
+      settings.system_time = settings.system_time ? std::optional{true_time} : std::nullopt;
       start_host();
     }
   }
@@ -280,6 +300,7 @@ class ModelHost : public RecordedHistoryTest {
         !world_.has_false_declarations) {
       run_until(elapsed);
       freeze_machine(70ms);
+      was_frozen = true;
     }
   }
 

@@ -46,7 +46,8 @@ class RecordedHistoryTest : public HostFixture {
       wrong_times.emplace_back(Duration{reading.time_ns});
     }
     if (host && !is_paused && readings.size() % 10 == 0) {
-      recorder_->record_clock_sample({{read_counter(), read_counter()}, true_ns});
+      recorder_->record_clock_sample(
+          {{read_counter(), read_counter()}, true_ns + system_clock_error.count()});
       recorder_->record_status(get_status(), addresses, read_counter());
       if (recorder_->is_flush_due(read_counter())) {
         flush_history();
@@ -56,8 +57,10 @@ class RecordedHistoryTest : public HostFixture {
 
   void flush_history() {
     const auto add_block = [this](const HistoryBlock& block) { blocks.push_back(block); };
-    EXPECT_THAT(decode_history_blocks(recorder_->take_blocks(read_counter(), true_time), add_block),
-                testing::IsEmpty());
+    EXPECT_THAT(
+        decode_history_blocks(
+            recorder_->take_blocks(read_counter(), true_time + system_clock_error), add_block),
+        testing::IsEmpty());
   }
 
   /// Checks every reading against its conversion, and returns how many have none.
@@ -123,6 +126,23 @@ class RecordedHistoryTest : public HostFixture {
     run_for(1min);
   }
 
+  /// Starts the daemon with a system clock that is `error` ahead until before the first reply.
+  void start_host_before_clock_correction(Duration error) {
+    const std::vector<TestServer> original_servers = servers;
+    for (TestServer& server : servers) {
+      server.is_reachable = false;
+    }
+    system_clock_error = error;
+    settings.system_time = true_time + error;
+    start_host();
+    run_for(3s);
+    system_clock_error = 0s;
+    run_for(10s);
+    servers = original_servers;
+  }
+
+  /// Of the recorded system times.
+  Duration system_clock_error{};
   /// Without it, the history is graded as one of version 4.
   bool records_undeclared_bound = false;
   std::vector<std::string> addresses{6, "192.0.2.1:123"};

@@ -49,6 +49,37 @@ TEST_F(StepEvidenceTest, RefusedStepBackAfterARebootContradictsEarlierAnswers) {
   EXPECT_EQ(audit_minute(Grade::kContradicted), 1min);
 }
 
+TEST_F(StepEvidenceTest, RefusedStepBackBelowTheCeilingLeadContradictsEarlierAnswers) {
+  for (const bool is_orderly : {true, false}) {
+    set_server_errors(6, 25s);
+    record_audited_minute();
+    set_server_errors(6, 0s);
+    if (is_orderly) {
+      get_recorder().record_stop();
+      flush_history();
+    }
+    reboot_machine(1s);
+    start_host();
+    run_for(10s);
+    ASSERT_TRUE(is_alarm_active(AlarmKind::kBehindServedTime));
+    EXPECT_EQ(audit_minute(Grade::kContradicted), 1min) << is_orderly;
+  }
+}
+
+TEST_F(StepEvidenceTest, WaitForACorrectedSystemClockIsNoStep) {
+  settings.system_time = true_time + 1min;
+  record_audited_minute();
+  get_recorder().record_stop();
+  flush_history();
+  reboot_machine(5s);
+  start_host_before_clock_correction(100s);
+  run_for(20s);
+  ASSERT_TRUE(is_alarm_active(AlarmKind::kBehindServedTime));
+  EXPECT_EQ(audit_minute(Grade::kProved), 1min);
+  run_for(2min);
+  EXPECT_EQ(audit_minute(Grade::kProved), 1min);
+}
+
 TEST_F(StepEvidenceTest, StepInADetourContradictsEarlierAnswers) {
   for (const Duration error : {-200ms, 200ms}) {
     set_reverse_delays(servers, 100us);
@@ -159,6 +190,16 @@ INSTANTIATE_TEST_SUITE_P(Outages, AnnouncedLeapSecondTest,
 class SecondHost : public LateEvidenceTest {
  public:
   void TestBody() override {}
+
+  /// Reloads with six servers in `network` that have `error`.
+  void replace_servers(std::string_view network, Duration error) {
+    for (std::size_t index = 0; index < 6; ++index) {
+      addresses[index] = fmt::format("{}.{}:123", network, index);
+      settings.servers[index].lookup = {{addresses[index]}};
+    }
+    set_server_errors(6, error);
+    host->reconfigure(settings, read_counter());
+  }
 };
 
 /// Audits the first host beside a second one, with a step or a freeze after 3 minutes.
@@ -184,6 +225,20 @@ class WitnessTest : public LateEvidenceTest {
     flush_history();
     witness.run_for(witness_duration);
     return witness.audit_beside_current_host(blocks, period_, Grade::kContradicted);
+  }
+
+  /// Runs both hosts for `duration`, with `error` on the servers of both.
+  void run_hosts(Duration error, Duration duration) {
+    set_server_errors(6, error);
+    witness.set_server_errors(6, error);
+    run_for(duration);
+    witness.run_for(duration);
+  }
+
+  /// Returns the contradicted part of the first host's minute from `begin`.
+  Duration audit_minute_from(UnixTime begin) {
+    flush_history();
+    return witness.audit_beside_current_host(blocks, {begin, begin + 1min}, Grade::kContradicted);
   }
 
   SecondHost witness;
@@ -246,16 +301,115 @@ TEST_F(WitnessTest, StepToNewServersCountsForAHostThatGetsThemAtAReboot) {
   set_server_errors(6, -200ms);
   witness.set_server_errors(6, -200ms);
   start_hosts();
-  for (std::size_t index = 0; index < 6; ++index) {
-    witness.addresses[index] = fmt::format("198.51.100.{}:123", index);
-    witness.settings.servers[index].lookup = {{witness.addresses[index]}};
-  }
-  witness.set_server_errors(6, 0s);
-  witness.host->reconfigure(witness.settings, witness.read_counter());
+  witness.replace_servers("198.51.100", 0s);
   set_server_errors(6, 0s);
   reboot_host();
   addresses = witness.addresses;
   EXPECT_EQ(audit_with_witness(), 1min);
+}
+
+TEST_F(WitnessTest, HostThatKeepsReplacedServersIsContradictedUntilTheyStep) {
+  set_server_errors(6, -200ms);
+  witness.set_server_errors(6, -200ms);
+  start_hosts();
+  witness.replace_servers("198.51.100", 0s);
+  EXPECT_EQ(audit_with_witness(), 1min);
+  reboot_host();
+  run_for(3min);
+  EXPECT_EQ(audit_minute_from(true_time - 2min), 1min);
+  set_server_errors(6, 0s);
+  run_for(3min);
+  EXPECT_EQ(audit_minute_from(true_time - 2min), 0s);
+}
+
+TEST_F(WitnessTest, FreezeDoesNotEndTheDoubtAboutReplacedServers) {
+  settings.freeze_detection = FreezeDetection::kNone;
+  set_server_errors(6, -200ms);
+  witness.set_server_errors(6, -200ms);
+  start_hosts();
+  witness.replace_servers("198.51.100", 0s);
+  witness.run_for(1min);
+  run_for(1min);
+  freeze_machine(70ms);
+  run_for(3min);
+  EXPECT_EQ(audit_minute_from(true_time - 2min), 1min);
+}
+
+TEST_F(WitnessTest, FreezeSoonAfterAReplacementContradictsNoHostWithTheEarlierServers) {
+  start_hosts();
+  witness.replace_servers("198.51.100", 0s);
+  witness.run_for(2min);
+  witness.freeze_machine(70ms);
+  EXPECT_EQ(audit_with_witness(), 0s);
+}
+
+TEST_F(WitnessTest, FreezeJustBeforeAnOutageContradictsNoOtherHost) {
+  start_hosts();
+  witness.freeze_machine(70ms);
+  witness.run_for(4s);
+  witness.stop_servers(6);
+  witness.run_for(1min);
+  EXPECT_EQ(audit_with_witness(), 0s);
+}
+
+TEST_F(WitnessTest, HostThatReachesOnlyAbandonedServersIsContradicted) {
+  set_server_errors(3, -200ms);
+  witness.set_server_errors(3, -200ms);
+  for (std::size_t index = 3; index < 6; ++index) {
+    servers[index].is_reachable = witness.servers[index].is_reachable = false;
+  }
+  start_hosts();
+  witness.servers.assign(6, {});
+  witness.stop_servers(3);
+  EXPECT_EQ(audit_with_witness(), 1min);
+}
+
+TEST_F(WitnessTest, StepFromARefusedTimeCountsForTheServersThatGaveIt) {
+  witness.settings.guards.max_forward_jump = 2s;
+  witness.start_host();
+  witness.run_for(3min);
+  witness.replace_servers("198.51.100", 5s);
+  witness.run_for(7min);
+  witness.set_server_errors(6, 0s);
+  witness.run_for(1min);
+  run_for(4min);
+  addresses = witness.addresses;
+  set_server_errors(6, 5s);
+  start_host();
+  run_for(4min);
+  EXPECT_EQ(audit_minute_from(true_time - 2min), 1min);
+}
+
+TEST_F(WitnessTest, HostThatTriesWrongServersAndReturnsContradictsNoOther) {
+  start_hosts();
+  witness.replace_servers("198.51.100", 200ms);
+  witness.run_for(1min);
+  witness.replace_servers("192.0.2", 0s);
+  EXPECT_EQ(audit_with_witness(), 0s);
+  EXPECT_EQ(audit_minute_from(true_time - 2min), 0s);
+}
+
+TEST_F(WitnessTest, CorrectionAndALaterErrorDoNotCancelIfAnotherHostSawTheFirstError) {
+  witness.start_host();
+  const UnixTime right_time = true_time + 30s;
+  witness.run_for(3min);
+  witness.set_server_errors(6, 200ms);
+  witness.run_for(1min);
+  run_for(4min);
+  set_server_errors(6, 200ms);
+  start_host();
+  const UnixTime wrong_time = true_time + 30s;
+  for (const Duration error : {200ms, 0ms, 200ms}) {
+    run_hosts(error, 3min);
+  }
+  EXPECT_EQ(audit_minute_from(wrong_time), 1min);
+  witness.set_server_errors(6, 0s);
+  witness.run_for(3min);
+  EXPECT_EQ(audit_minute_from(wrong_time), 1min);
+  witness.flush_history();
+  EXPECT_EQ(
+      audit_beside_current_host(witness.blocks, {right_time, right_time + 1min}, Grade::kProved),
+      1min);
 }
 
 TEST_F(WitnessTest, HostThatStartsJustAfterAStepBackDoesNotRefuteIt) {

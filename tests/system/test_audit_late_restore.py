@@ -49,6 +49,29 @@ def test_directories_of_one_host_are_audited_together(
     assert (result.returncode, "--join-machines" in result.stdout) == (3, True)
 
 
+@pytest.mark.parametrize("clone_name", ["a-clone", "z-clone"])
+def test_clone_with_a_copy_of_the_history_is_not_joined(tmp_path: Path, clone_name: str) -> None:
+    image = [Block(0, 20), Block(20, 40)]
+    stopped = write_history(tmp_path / "original", *image, Block(40, 60), Block(60, 80))
+    clone_blocks = [Block(second, second + 20, boot_id="other") for second in range(45, 200, 20)]
+    clone = write_history(tmp_path / clone_name, *image, *clone_blocks)
+    options = ("--join-machines", "--fail-on-violation", *format_period(100, 150))
+    result = run_program("curlewctl", "audit", *options, stopped, clone)
+    assert (result.returncode, "ran at the same time" in result.stderr) == (2, True)
+
+
+@pytest.mark.parametrize("backup_name", ["a-backup", "z-backup"])
+def test_backup_of_boots_that_overlap_after_a_step_back_is_joined(
+    tmp_path: Path, backup_name: str
+) -> None:
+    blocks = [Block(second, second + 20) for second in range(0, 100, 20)]
+    blocks += [Block(second, second + 20, boot_id="next") for second in range(45, 200, 20)]
+    live = write_history(tmp_path / "live", *blocks)
+    backup = write_history(tmp_path / backup_name, *blocks[:6])
+    options = ("--join-machines", "--fail-on-violation", *format_period(150, 190))
+    assert run_program("curlewctl", "audit", *options, live, backup).returncode == 0
+
+
 @pytest.mark.parametrize("second_boot_id", ["boot", "other"])
 def test_clones_that_ran_at_once_are_not_joined(tmp_path: Path, second_boot_id: str) -> None:
     stopped = write_history(tmp_path / "stopped", Block(0, 20), Block(20, 40))

@@ -372,6 +372,22 @@ def test_unreadable_end_fails_until_a_later_block_is_intact(
     assert ("newest records are unreadable" in result.stderr) == (expected_exit_code == 3)
 
 
+@pytest.mark.parametrize(
+    ("damaged_count", "second", "expected_exit_code"), [(0, 15, 0), (4, 15, 1), (4, 215, 0)]
+)
+def test_restamp_refuses_times_before_a_damaged_end_of_a_boot(
+    tmp_path: Path, damaged_count: int, second: int, expected_exit_code: int
+) -> None:
+    blocks = [block.encode_block() for block in make_blocks(0, 100)]
+    blocks[10 - damaged_count :] = [bytes(len(block)) for block in blocks[10 - damaged_count :]]
+    host = write_history(tmp_path, *blocks, *make_blocks(200, 300, boot_id="next"))
+    (tmp_path / "events.csv").write_text(f"counter\n{second * SECOND_NS}\n")
+    options = ("--state-dir", host, "--boot-id", "boot" if second < 100 else "next")
+    result = run_program("curlewctl", "restamp", *options, tmp_path / "events.csv")
+    assert result.returncode == expected_exit_code
+    assert (",unknown," in result.stdout) == (expected_exit_code == 1)
+
+
 def test_earlier_series_does_not_hide_an_unreadable_newest_file(tmp_path: Path) -> None:
     host = write_history(tmp_path, *make_blocks(0, 100))
     (host / "history/0123456789abcdef-1800000000000000.history").write_bytes(bytes(4096))
