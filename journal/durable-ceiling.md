@@ -15,7 +15,7 @@ answering at the durable ceiling keeps the order. It was an option, because each
 | First answer | 27 ms | 37 ms |
 | Answered, in `storm-short` | 79.65% | 79.63% |
 
-**Cost.** A dead daemon, or a failed, stalled or read-only disk, ends the answers within 20 to 30 s. So does a full disk that copies on write, or that is full before the process's first save.
+**Cost.** A dead daemon, or a failed, stalled or read-only disk, ends the answers within 20 to 30 s. So does a full disk that copies on write, or that has no `ceiling` file yet.
 A first start on such a disk gives no answers. `durable_ceiling = false` restores the earlier behavior, and `check-config` warns of a state directory that cannot be written.
 
 **Rejected.** Writing the slot at each save doubles the synchronous writes, and gains nothing while the calibration can be written.
