@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <array>
+#include <functional>
 #include <iterator>
 
 #include "ntp/secret_digest.h"
@@ -105,6 +107,25 @@ bool BoundAssumptions::keeps_all_exchanges(const StateIndexes& state_indexes) co
     }
   }
   return true;
+}
+
+CounterTime BoundAssumptions::find_quorum_agreement(const VoteTable& votes,
+                                                    const StateIndexes& state_indexes,
+                                                    ServerMask invalidated_servers) const {
+  std::array<CounterTime, kMaxServerCount> agreements_by_vote{};
+  for (std::size_t index = 0; index < state_indexes.size(); ++index) {
+    const std::optional<std::size_t> state_index = state_indexes[index];
+    if (!state_index || invalidated_servers[index]) {
+      continue;
+    }
+    const SavedServer& server = servers[*state_index];
+    if (server.is_accepted && !server.identity.destinations.empty()) {
+      CounterTime& agreement = agreements_by_vote[votes.vote_indexes[index]];
+      agreement = std::max(agreement, server.identity.destinations.back().last_exchange);
+    }
+  }
+  std::ranges::sort(agreements_by_vote, std::greater{});
+  return agreements_by_vote[votes.liar_count];
 }
 
 bool BoundAssumptions::needs_reconfiguration(const ServerIdentities& identities,

@@ -40,6 +40,12 @@ struct BoundAssumptions {
   /// Returns whether each server's exchanges stay at its index. `state_indexes` refer to `servers`.
   [[nodiscard]] bool keeps_all_exchanges(const StateIndexes& state_indexes) const;
 
+  /// Returns the latest counter value since which a quorum of `votes` has agreed with the saved
+  /// bound, or zero. `state_indexes` refer to `servers`.
+  [[nodiscard]] CounterTime find_quorum_agreement(const VoteTable& votes,
+                                                  const StateIndexes& state_indexes,
+                                                  ServerMask invalidated_servers) const;
+
   /// Returns whether the estimator of these assumptions must be reconfigured to fit `identities`.
   [[nodiscard]] bool needs_reconfiguration(const ServerIdentities& identities,
                                            const StateIndexes& state_indexes) const;

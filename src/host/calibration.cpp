@@ -63,6 +63,7 @@ void visit_tagged_fields(MaybeConst<SavedServer> auto& server, auto&& visitor) {
   visitor(18, server.healthy_state.max_reference_age);
   visitor(19, server.healthy_state.reference_id);
   visitor(20, server.terms);
+  visitor(21, server.is_accepted);
 }
 
 /// The fields that the header lacks.

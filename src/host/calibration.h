@@ -74,6 +74,8 @@ struct SavedServer {
   HealthyState healthy_state;
   /// Releases before 0.7.0 did not store them, and an upgrade takes them as unchanged.
   std::optional<ExchangeTerms> terms;
+  /// Whether its last exchange agreed with the saved bound. Only a calibration's record sets it.
+  bool is_accepted = false;
 
   bool operator==(const SavedServer&) const = default;
 };

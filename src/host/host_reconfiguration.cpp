@@ -80,7 +80,9 @@ bool Host::State::check_assumptions(const std::optional<BoundAssumptions>& of_bo
   if (has_other_settings || has_lost_exchanges) {
     save_scheduler.request_early_save();
     timekeeper.apply_correction(settings, settings.envelope.exceeds(of_bound->envelope),
-                                invalidated_servers);
+                                invalidated_servers,
+                                of_bound->find_quorum_agreement(
+                                    identities.get_votes(), state_indexes, invalidated_servers));
   }
   // An inherited segment may rest on a server from which this bound has no exchange.
   const bool is_page_outdated =

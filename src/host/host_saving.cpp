@@ -55,6 +55,12 @@ bool Host::State::start_save() {
   const UnixTime previous_ceiling = calibration.ceiling;
   if (actions.needs_save_contents()) {
     get_assumptions().store_record(calibration);
+    const std::vector<SourceDiagnostics> sources = timekeeper.get_sources();
+    for (std::size_t index = 0; index < sources.size(); ++index) {
+      const SourceVerdict verdict = sources[index].verdict;
+      calibration.servers[index].is_accepted =
+          verdict == SourceVerdict::kAccepted || verdict == SourceVerdict::kOutlier;
+    }
     timekeeper.save_state(calibration, encoded_calibration);
   } else {
     timekeeper.update_calibration(calibration);

@@ -165,7 +165,8 @@ void LeapTracker::restore_cancellation(const LeapState& later_state) {
   }
 }
 
-void LeapTracker::revoke_decision(const std::optional<Estimate>& estimate, CounterTime now) {
+void LeapTracker::revoke_decision(const std::optional<Estimate>& estimate,
+                                  CounterTime quorum_agreement, CounterTime now) {
   reset_votes(vote_table_);
   const int previous_direction = state_.direction;
   if (!estimate) {
@@ -174,9 +175,11 @@ void LeapTracker::revoke_decision(const std::optional<Estimate>& estimate, Count
     const UnixTime month_end =
         state_.direction != 0 ? state_.leap_time : find_previous_month_end(state_.leap_time);
     // After midnight, a quorum's replies would have contradicted a wrong decision.
-    if (const Duration elapsed = estimate->time - state_.offset - month_end;
-        elapsed < kMaxLeapDuration ||
-        (elapsed < kLiarWindow && estimate->bound.fresh_until < now)) {
+    const Duration elapsed = estimate->time - state_.offset - month_end;
+    const bool is_confirmed =
+        estimate->bound.fresh_until >= now ||
+        (quorum_agreement != CounterTime{} && now - quorum_agreement < elapsed - kMaxLeapDuration);
+    if (elapsed < kMaxLeapDuration || (elapsed < kLiarWindow && !is_confirmed)) {
       state_ = {.offset = state_.offset, .leap_time = month_end};
     }
   }

@@ -65,7 +65,9 @@ class LeapTracker {
 
   /// Discards the votes and each decision on which the time still rests, because the servers or the
   /// quorum that made it may no longer count. `estimate` is unset if there is no bound.
-  void revoke_decision(const std::optional<Estimate>& estimate, CounterTime now);
+  /// `quorum_agreement` is the result of BoundAssumptions::find_quorum_agreement().
+  void revoke_decision(const std::optional<Estimate>& estimate, CounterTime quorum_agreement,
+                       CounterTime now);
   /// Call when the estimator has discarded its time, which can then cross no month end.
   void forget_month_end();
   void handle_counter_discontinuity();

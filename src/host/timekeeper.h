@@ -87,7 +87,7 @@ class Timekeeper {
   /// `invalidated_servers`, which keep their shift margins, and reopens the leap vote. Call it
   /// after the states of the declarations are restored, and before start_withdrawal().
   void apply_correction(const HostSettings& settings, bool is_envelope_wider,
-                        ServerMask invalidated_servers);
+                        ServerMask invalidated_servers, CounterTime quorum_agreement);
 
   /// Whether there has been no bound since a contradiction, of this process or an earlier one.
   [[nodiscard]] bool is_contradicted() const { return is_contradicted_; }

@@ -71,7 +71,7 @@ void Timekeeper::retract_exchanges(std::size_t server_index, CounterTime counter
 }
 
 void Timekeeper::apply_correction(const HostSettings& settings, bool is_envelope_wider,
-                                  ServerMask invalidated_servers) {
+                                  ServerMask invalidated_servers, CounterTime quorum_agreement) {
   Correction correction{.is_envelope_wider = is_envelope_wider};
   for (std::size_t index = 0; index < settings.servers.size(); ++index) {
     if (invalidated_servers[index]) {
@@ -87,7 +87,7 @@ void Timekeeper::apply_correction(const HostSettings& settings, bool is_envelope
     discard_bound();
   }
   leap_tracker_.revoke_decision(has_bound() ? estimator_->update_estimate(now_) : std::nullopt,
-                                now_);
+                                quorum_agreement, now_);
 }
 
 void Timekeeper::start_withdrawal() {

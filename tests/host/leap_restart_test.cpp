@@ -1,7 +1,6 @@
 // The leap state across restarts, also if it was not saved.
 
 #include "host/leap_fixture.h"
-#include "support/open_bug.h"
 
 namespace curlew {
 namespace {
@@ -149,8 +148,29 @@ TEST_F(LeapSecondTest, CorrectionKeepsADecisionThatRepliesHaveConfirmed) {
   settings.servers[5].name = "new";
   start_host();
   run_for(10s);
-  EXPECT_OPEN_BUG(unanswered_probe_count, testing::Eq(0), testing::Eq(500),
-                  "journal/bug-leap-decision-outlasts-its-quorum.md");
+  EXPECT_EQ(unanswered_probe_count, 0);
+}
+
+TEST_F(LeapSecondTest, CorrectionRevokesADecisionThatOnlyItsAnnouncersHaveConfirmed) {
+  settings.tolerated_liars = 1;
+  servers[0].modify_reading = servers[1].modify_reading = announce_insertion;
+  start_before_midnight(0);
+  run_for(kMidnight - 10s - true_time);
+  for (TestServer& server : std::span(servers).subspan(2)) {
+    server.is_reachable = false;
+  }
+  expected_error.reset();
+  run_for(10s);
+  servers[0].modify_reading = servers[1].modify_reading = nullptr;
+  set_server_errors(2, -1s);
+  run_for(30s);
+  ASSERT_TRUE(read_clock().has_time());
+  stop_servers(6);
+  kill_host();
+  settings.tolerated_liars = 2;
+  start_host();
+  run_for(2s);
+  EXPECT_FALSE(read_clock().has_time());
 }
 
 enum class SettingsChange : std::uint8_t { kReload, kRestart, kKillAfterReload, kReboot };
