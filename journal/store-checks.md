@@ -37,4 +37,7 @@ Each store of that majority therefore reads the batch back after the latest comm
 Confirming only votes that are older than some timeout was rejected: a store can be emptied and repaired within any timeout. Confirming before the deciding
 commit was rejected too, because that commit can wait for a lock. A single store needs no confirmation.
 
+**Cost.** With three healthy PostgreSQL stores, a commit takes 2.5 to 2.6 ms against 1.6 to 2.1 ms at 45846d31, and a burst gives 740 to 770 batches a second against 990 to 1,200.
+That is `compare_stores.py --cases none:0`, in three alternating runs on an idle machine, and includes the [membership's](store-membership.md) further row.
+
 The outbox is deleted only after a majority has listed every batch of the shard.

@@ -3,10 +3,11 @@
 **Invariant.** A verdict of "complete" or "intact" needs every member of the set, and no command writes before the evidence against a store or the set is refused or stored.
 
 - A set is identified by the record of its stores' names. A member has that record, or a name in it: the first lets a set move, and the second lets a store return empty.
-- Only `deliver` to the whole new set lets another store replace a member. That starts a generation, and only the latest one counts.
+- Only `deliver` from a store to the whole new set lets it replace a member. That starts a generation, and only the latest one counts.
 - Members record each other's random identifiers. A store has lost its data if its name has had an identifier that it does not know. It learns its predecessor's
   only from a repair that has read every member.
-- If a majority has lost its data, every command first writes that to the stores. Only the operator clears it.
+- Beside a store that has lost its data, every empty member counts as lost.
+- If a majority has lost its data or is replaced at once, every command first writes that to the stores. Only the operator clears it.
 
 | Rejected | Because |
 | --- | --- |

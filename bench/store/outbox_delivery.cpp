@@ -190,7 +190,7 @@ class OutboxDelivery {
 
 Result<DeliveryReport> deliver_outboxes(const StoreLocations& sources,
                                         const StoreLocations& targets, Duration timeout) {
-  CURLEW_RETURN_IF_ERROR(StoreSet::prepare_writing(targets, /*admits_filled_stores=*/true));
+  CURLEW_RETURN_IF_ERROR(StoreSet::prepare_writing(targets, sources));
   OutboxDelivery delivery(targets, timeout);
   for (const StoreLocation& source : sources) {
     CURLEW_RETURN_IF_ERROR(delivery.deliver_store(source));

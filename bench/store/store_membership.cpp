@@ -110,10 +110,17 @@ std::optional<IncompleteSet> find_incomplete_set(std::span<const MemberRecords> 
 bool has_lost_majority(std::span<const MemberRecords> members) {
   for (const MemberRecords& witness : members) {
     for (const RunStores& stores : witness.membership->list_current_sets()) {
-      const std::size_t lost_count = std::ranges::count_if(members, [&](const auto& member) {
-        return has_store(stores, *member.location) && has_lost_data(member, witness);
-      });
-      if (lost_count >= get_majority(stores.store_count) && !is_superseded(stores, members)) {
+      std::size_t lost_count = 0;
+      // These were down whenever `witness` was up, so they may never have had data.
+      std::size_t empty_count = 0;
+      for (const MemberRecords& member : members) {
+        const bool is_member = has_store(stores, *member.location);
+        const bool is_lost = is_member && has_lost_data(member, witness);
+        lost_count += static_cast<std::size_t>(is_lost);
+        empty_count += static_cast<std::size_t>(is_member && !is_lost && member.is_empty);
+      }
+      if (lost_count > 0 && lost_count + empty_count >= get_majority(stores.store_count) &&
+          !is_superseded(stores, members)) {
         return true;
       }
     }

@@ -42,7 +42,7 @@ Result<StoreSet> StoreSet::open_stores(const StoreLocations& locations, const Op
     return tl::unexpected(stores.join_read_errors());
   }
   CURLEW_RETURN_IF_ERROR(stores.check_aliases());
-  CURLEW_RETURN_IF_ERROR(stores.check_members(/*admits_filled_stores=*/false));
+  CURLEW_RETURN_IF_ERROR(stores.check_members({}));
   for (const Member& member : stores.members_) {
     for (const auto& [header_key, range] : member.starts) {
       stores.header_keys_.insert(header_key);

@@ -35,9 +35,9 @@ class StoreSet {
                                                     const Options& options);
 
   /// Precedes a writer's first commit, which would erase the evidence of empty and foreign stores.
-  /// Applies the last of these checks. With `admits_filled_stores`, one that has tables joins.
+  /// Applies the last of these checks. One of `replacements` joins if it has tables.
   [[nodiscard]] static Result<> prepare_writing(const StoreLocations& locations,
-                                                bool admits_filled_stores = false);
+                                                const StoreLocations& replacements = {});
 
   [[nodiscard]] const std::string& get_name() const { return run_stores_.store_names; }
 
@@ -108,7 +108,7 @@ class StoreSet {
   StoreLocations list_stores_with_key(const BatchKey& key) const;
   void repair_run(const std::string& run_id);
   Result<> check_aliases() const;
-  Result<> check_members(bool admits_filled_stores) const;
+  Result<> check_members(const StoreLocations& replacements) const;
   std::vector<MemberRecords> list_records() const;
   StoreMembership join_records() const;
   void record_new_generation();

@@ -20,18 +20,27 @@ StoreSet StoreSet::read_members(const StoreLocations& locations, const Options& 
   }
 }
 
-Result<> StoreSet::prepare_writing(const StoreLocations& locations, bool admits_filled_stores) {
+Result<> StoreSet::prepare_writing(const StoreLocations& locations,
+                                   const StoreLocations& replacements) {
   if (locations.size() == 1) {
     return {};
   }
   // No run has this identifier, so no batch is listed.
   const Options options{.run_ids = {""}, .waits_for_every_store = false};
   StoreSet stores = read_members(locations, options);
-  CURLEW_RETURN_IF_ERROR(stores.check_members(admits_filled_stores));
-  if (admits_filled_stores && !stores.check_members(/*admits_filled_stores=*/false)) {
-    stores.record_new_generation();
+  CURLEW_RETURN_IF_ERROR(stores.check_aliases());
+  CURLEW_RETURN_IF_ERROR(stores.check_members(replacements));
+  const std::vector<MemberRecords> records = stores.list_records();
+  const std::optional<IncompleteSet> set = find_incomplete_set(records);
+  const bool has_replacement = set && set->foreign_store != nullptr;
+  if (has_replacement &&
+      set->stores.store_count - set->member_count >= get_majority(set->stores.store_count)) {
+    stores.may_lack_batches_ = true;
   }
   stores.record_possible_loss();
+  if (has_replacement) {
+    stores.record_new_generation();
+  }
   return {};
 }
 
@@ -57,10 +66,12 @@ StoreMembership StoreSet::join_records() const {
 }
 
 // A mistyped name would otherwise replace a store that has batches.
-Result<> StoreSet::check_members(bool admits_filled_stores) const {
+Result<> StoreSet::check_members(const StoreLocations& replacements) const {
   std::vector<MemberRecords> records = list_records();
   for (MemberRecords& record : records) {
-    record.is_known = record.is_known && (record.is_empty || !admits_filled_stores);
+    if (!record.is_empty && has_store(describe_stores(replacements), *record.location)) {
+      record.is_known = false;
+    }
   }
   const std::optional<IncompleteSet> set = find_incomplete_set(records);
   if (!set || set->foreign_store == nullptr) {

@@ -1,6 +1,7 @@
 """Three PostgreSQL stores: a majority acknowledges, and a read is their union and repairs them."""
 
 import contextlib
+import json
 import shutil
 import sqlite3
 import subprocess
@@ -160,7 +161,9 @@ def test_disk_of_an_earlier_set_of_stores_hides_no_batch(cluster: Cluster, tmp_p
     cluster.replace_disk(0, old_disk)
     cluster.resume_nodes()
     # The earlier set has lost its other two stores.
-    assert_read_may_lack_batches(tmp_path, "results", "list", *cluster.options)
+    result = run_program("curlew-bench", "results", "show", "--json", "--last=2", *cluster.options)
+    assert (result.returncode, "may lack batches" in result.stderr) == (1, True), result.stderr
+    assert json.loads(result.stdout) == scores
     run_bench(tmp_path, "results", "repair", "--accept-loss", *cluster.options)
     assert show_run(tmp_path, "--last=2", *cluster.options) == scores
 

@@ -101,8 +101,28 @@ def test_replaced_store_is_no_member(tmp_path: Path) -> None:
     run_bench(tmp_path, "results", "deliver", "x.db", *new_options)
     run_bench(tmp_path, "results", "list", *new_options)
     assert "c.db is none of" in run_bench(tmp_path, "results", "list", *OPTIONS, exit_code=2)
+    record_run(tmp_path, "other")
+    delivery = ("results", "deliver", "curlew-results.db", *OPTIONS)
+    assert "c.db is none of" in run_bench(tmp_path, *delivery, exit_code=2)
     backup = ("results", "deliver", *STORES, "--results=backup.db")
     assert "may lack batches" in run_bench(tmp_path, *backup, exit_code=2)
+
+
+def test_majority_that_is_replaced_under_new_names_is_reported(tmp_path: Path) -> None:
+    record_run(tmp_path, "run", *OPTIONS)
+    for name in ("x.db", "y.db"):
+        run_bench(tmp_path, "results", "deliver", *STORES, f"--results={name}")
+    options = (OPTIONS[0], "--results=x.db", "--results=y.db")
+    run_bench(tmp_path, "results", "deliver", "x.db", "y.db", *options, exit_code=2)
+    assert_read_may_lack_batches(tmp_path, "results", "list", *options)
+
+
+def test_lost_majority_includes_a_store_that_the_survivor_never_saw(tmp_path: Path) -> None:
+    options = (*OPTIONS[:2], "--results=disk/c.db")
+    record_run(tmp_path, "run", *options)
+    (tmp_path / STORES[1]).unlink()
+    (tmp_path / "disk").mkdir()
+    assert_read_may_lack_batches(tmp_path, "results", "list", *options)
 
 
 def test_backup_counts_each_set_by_itself(tmp_path: Path) -> None:
