@@ -3,7 +3,21 @@
 Each `bug-*.md` file describes one bug: who found it, its cause, the fix and its cost, and its test. An open bug names its expected
 failure. Every other file records one design decision, with the options that were tried.
 
-## Redesigns since release 0.5.0
+## Redesigns since release 0.6.0
+
+The file of each bug links to the invariant that closes it.
+
+| Subject | Entries |
+| --- | --- |
+| The stream's hosts | [writer-files](writer-files.md), [host-completeness](host-completeness.md) |
+| The stream's mergers | [stream-lattice](stream-lattice.md), [stream-membership](stream-membership.md), [stream-source-identity](stream-source-identity.md), [stream-retention](stream-retention.md), [stream-deletion](stream-deletion.md), [stream-readers](stream-readers.md) |
+| Liars | [own-exchange-margins](own-exchange-margins.md), [declaration-votes](declaration-votes.md) |
+| Settings and sources | [settings-record](settings-record.md), [leap-vote](leap-vote.md), [ptp-lock-evidence](ptp-lock-evidence.md), [transmit-timestamp-invariant](transmit-timestamp-invariant.md) |
+| Restarts | [durable-ceiling](durable-ceiling.md), [page-location](page-location.md), [unit-state-directory](unit-state-directory.md) |
+| The audit and the merge | [audit-positive-evidence](audit-positive-evidence.md), [merge-exit-code](merge-exit-code.md) |
+| The bench | [store-checks](store-checks.md), [store-membership](store-membership.md), [scenario-scaling](scenario-scaling.md), [real-time-tests](real-time-tests.md) |
+
+## Redesigns in release 0.6.0
 
 Each entry lists the bugs that it closes.
 
