@@ -54,9 +54,11 @@ Both versions give identical reports for histories of the real 0.5.0 and 0.6.0 w
 ## Still open
 
 - **A step below the resolution.** A variant without damage passed wrong answers in 2 of 2,000 fleets. In both, the only host that was up polled three servers every 16 s, and had no proof for over 3 minutes around a step of 20 or 30 ms.
-  So does seed 41371 with local faults, where detours hide steps of 20 ms. An oscillator that is 100 ppm off gives the same records.
+  So do seed 41371 with local faults and seed 61791 without, with steps of 20 ms. An oscillator that is 100 ppm off gives the same records.
 - **Damage of about one block's size** at the end of a boot counts as a torn append. In seed 50092 with local faults, it covered five short blocks with a step.
   A power loss during one append gives the same file.
+- **A disproof in the last block before damage** passed in seeds 60630 and 70278 with local faults. That block ends at the time of its predecessor, so the audit probably skips it as a repetition.
+  A real counter advances between two blocks. The cause is not confirmed.
 - **[Servers that a host left](bug-fleet-audit-passes-abandoned-servers.md)** stay in doubt if they are corrected while no host that polls them is up.
 - **A disproof that a power loss took,** if the declarations and the round trips are unchanged afterward: see [its two worlds](bug-audit-loses-unwritten-disproof.md). Doubting every power loss was not built.
   `restamp` has no second bound and no fleet, so it would refuse all earlier values of such a host.

@@ -70,7 +70,8 @@ class ContradictionFinder {
 
   /// Contradicts the answers before each unpaired step, and those between the steps of a pair.
   void mark_stepped_periods();
-  /// Moves `unanswered_steps_` to `steps_`, without the unpaired ones if `is_superseded`.
+  /// Moves `unanswered_steps_` to `steps_`. If `is_superseded`, omits the unpaired ones, unless
+  /// they have both directions.
   void commit_unanswered_steps(bool is_superseded);
   /// Moves them at the end of a run, where no answer confirms that their pairs cancel.
   void end_unanswered_steps();

@@ -32,8 +32,16 @@ void ContradictionFinder::add_step(ServerStep step, StepLog& log) {
 }
 
 void ContradictionFinder::commit_unanswered_steps(bool is_superseded) {
+  // The sum of steps in both directions does not show the time between them.
+  const auto has_unpaired_step = [this](bool is_forward) {
+    return std::ranges::any_of(unanswered_steps_.get_steps(), [is_forward](const ServerStep& step) {
+      return !step.partner_index && (step.size_ns > 0) == is_forward;
+    });
+  };
+  const bool includes_unpaired =
+      !is_superseded || (has_unpaired_step(true) && has_unpaired_step(false));
   steps_.append_steps(std::exchange(unanswered_steps_, StepLog(kUnlimitedUncertaintyNs)),
-                      !is_superseded);
+                      includes_unpaired);
 }
 
 void ContradictionFinder::end_unanswered_steps() {

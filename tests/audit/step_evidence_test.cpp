@@ -364,12 +364,18 @@ TEST_F(WitnessTest, HostThatReachesOnlyAbandonedServersIsContradicted) {
   EXPECT_EQ(audit_with_witness(), 1min);
 }
 
-TEST_F(WitnessTest, StepFromARefusedTimeCountsForTheServersThatGaveIt) {
+class RefusedTimeTest : public WitnessTest, public testing::WithParamInterface<Duration> {};
+
+INSTANTIATE_TEST_SUITE_P(FreezeDurations, RefusedTimeTest, testing::Values<Duration>(0ms, 70ms));
+
+TEST_P(RefusedTimeTest, LaterStepCountsForTheServersThatGaveIt) {
   witness.settings.guards.max_forward_jump = 2s;
   witness.start_host();
   witness.run_for(3min);
   witness.replace_servers("198.51.100", 5s);
-  witness.run_for(7min);
+  witness.run_for(3min);
+  witness.freeze_machine(GetParam());
+  witness.run_for(4min);
   witness.set_server_errors(6, 0s);
   witness.run_for(1min);
   run_for(4min);
