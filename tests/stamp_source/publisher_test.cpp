@@ -163,6 +163,12 @@ TEST_F(PublisherTest, WriterThatWasCreatedAndDeletedWhileThePublisherWasDownIsAG
   EXPECT_TRUE(list_interval(get_second(0)).is_complete(get_second(0)));
   EXPECT_TRUE(list_interval(get_second(2)).has_gap);
   EXPECT_TRUE(list_interval(get_second(7)).is_complete(get_second(7)));
+  // The registration stays for as long as a restored file could end the loss.
+  EXPECT_EQ(std::distance(std::filesystem::directory_iterator(get_path()), {}), 2);
+  std::filesystem::remove_all(get_path("curlew-index"));
+  restart_publisher(get_time_ns(9));
+  publish(get_time_ns(10));
+  EXPECT_EQ(std::distance(std::filesystem::directory_iterator(get_path()), {}), 1);
 }
 
 TEST_F(PublisherTest, RemovesTheRegistrationWithTheLastIndexedFile) {

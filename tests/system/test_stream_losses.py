@@ -5,14 +5,20 @@ import csv
 import io
 import os
 import shutil
+import signal
 import subprocess
 import sys
 import time
 from pathlib import Path
 
 import curlew
-from programs import run_program, start_program, stop_process, wait_until
+from curlew_daemon import Host, start_local_servers
+from namespaces import requires_mount_namespace
+from open_bug import expect_open_bug
+from programs import build_command, run_program, start_program, stop_process, wait_until
+from test_containers import make_boot_prefix
 from test_stream_changes import SECOND_NS, DirectoryStream, daemon_host, stream
+from test_stream_reboot import WRITER_SCRIPT as UNCLOSED_WRITER_SCRIPT
 from test_upgrade import RELEASE_DIRECTORY, requires_releases
 
 __all__ = ["daemon_host", "stream"]
@@ -45,6 +51,11 @@ def list_event_times(text: str) -> list[str]:
 
 def follow_to_the_present(stream: DirectoryStream) -> subprocess.CompletedProcess[str]:
     return stream.run_command("follow", *stream.merger_options, "--to", time.time_ns())
+
+
+def read_last_time_ns(path: Path) -> int:
+    times_ns = list_event_times(run_program("curlewctl", "merge", path).stdout)
+    return int(times_ns[-1]) if times_ns else 0
 
 
 def read_sealed_events(stream: DirectoryStream) -> str:
@@ -101,6 +112,37 @@ def test_counter_events_keep_the_time_of_the_merge_in_a_new_index(stream: Direct
     stream.start_publishers("a")
     wait_until(lambda: len(stream.list_merged_files()) == 2, "the files in the new index")
     assert list_event_times(follow_to_the_present(stream).stdout) == expected
+
+
+@requires_mount_namespace
+def test_reboot_has_no_gap_if_the_writer_outlives_the_publisher(stream: DirectoryStream) -> None:
+    stream.start_publishers()
+    stream.start_mergers("a a\n")
+    path = stream.directory / "a/feed.stamps"
+    command = ["-c", UNCLOSED_WRITER_SCRIPT, stream.runtime_directory, path]
+    with start_program(sys.executable, *command) as writer:
+        wait_until(path.exists, "the file")
+        assert follow_to_the_present(stream).returncode == 0
+        stop_process(stream.processes.pop("a"), signal.SIGTERM)
+        end_ns = time.time_ns() + 3 * SECOND_NS
+        wait_until(lambda: read_last_time_ns(path) > end_ns, "the writer's later events")
+        stop_process(writer, signal.SIGKILL)
+    (stream.directory / "boot").mkdir()
+    prefix = make_boot_prefix(stream.directory)
+    with start_local_servers(1) as addresses:
+        host = Host(stream.directory / "boot", addresses)
+        publish = ["--runtime-dir", host.runtime_directory, "publish", path.parent]
+        with (
+            start_program(*prefix, *build_command("curlewd", "--config", host.config_path)),
+            start_program(*prefix, *build_command("curlewctl", *publish)),
+        ):
+            result = follow_to_the_present(stream)
+    expect_open_bug(
+        result.stderr,
+        is_correct=result.returncode == 0,
+        has_symptom=result.returncode == 1 and "cannot become complete" in result.stderr,
+        journal_file="bug-orderly-reboot-gives-gap.md",
+    )
 
 
 @requires_releases
