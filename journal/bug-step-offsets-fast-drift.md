@@ -2,6 +2,8 @@
 
 **A limit** of `route_floors = true`. Default answers are not affected. For [the quiet-direction bound](quiet-direction-bound.md) such traces are outside the assumption, and it is wrong by more.
 
+[A margin for unresolved ramps](hidden-drift-margin.md) has since removed 99% of the wrong answers below.
+
 - **Found by** the directed traces of [the miss on a fabric](bug-carried-answer-misses-on-fabric.md), 20 of 2,000 of which were still wrong.
 - **Shows as** carried answers up to 266 us outside, and rarely a wrong rate bound. It takes three events at once: the oscillator changes its rate,
   a queue cancels that in one direction, and the other direction steps or becomes noisy. That is inside the path assumption.
@@ -12,7 +14,7 @@
 - **Test.** `*-fast-drift.json`, `drain-cancels-one-block-of-drift.json` and `restart-during-hidden-drift.json` in `scenarios/regressions/search`.
 - **Open.** After [the second fix](#the-second-fix), rare misses of up to about 20 us remain, most with restarts. Both served rows have them.
   A restart still loses the slopes of the last two blocks, and an unfinished [return to the counted level](bug-drift-undoes-drain-behind-detour.md).
-  `test_step_during_hidden_drift_moves_a_carried_end_by_25_us_for_5_s` asserts that on three traces. Its limit was first 20 us; the replayed bound took one trace from 15 to 21 us, at an unchanged rate of misses.
+  A test asserted that on three traces. Its limit was first 20 us; the replayed bound took one trace from 15 to 21 us, at an unchanged rate of misses.
   That is one more answer, not a worse end: the miss grows by about 10 us a second until the bound passes 1 ms, and the ends of both builds agree within 8 us in its last seconds. 0.5.0 is unsynchronized from 500.6 s, and later builds still answer then.
   The new local clock leaves it at 21 us.
 - **Rate.** `benchmarks/hidden_drift/run.sh 3000 81000` varies the times, sizes and seeds of those traces. 15 of 3,000 have a wrong answer: 168 of 5,396,031 answers, by up to 129 us.

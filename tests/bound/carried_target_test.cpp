@@ -186,7 +186,11 @@ TEST(CarriedServerErrorTest, ErrorThatTheProofIncludesCountsOnce) {
   driver.run_for(5min);
   driver.add_delay_to_all_paths(3ms, 0ms);
   int wide_count = 0;
-  driver.run_for(5min, [&] { wide_count += driver.get_max_error() > 50us ? 1 : 0; });
+  const auto count_wide_bound = [&] { wide_count += driver.get_max_error() > 50us ? 1 : 0; };
+  // After the step, the end has the margin for an unresolved ramp.
+  driver.run_for(1min, count_wide_bound);
+  EXPECT_LE(std::exchange(wide_count, 0), 11);
+  driver.run_for(4min, count_wide_bound);
   EXPECT_LE(wide_count, 3);
 }
 

@@ -237,6 +237,34 @@ TEST_P(LiarSilenceTest, VisibleLiesInShortTurnsNeverMoveTheBound) {
   EXPECT_TRUE(lying.read_clock().has_time());
 }
 
+class FastTurnTest : public HostFixture, public testing::WithParamInterface<int> {};
+
+// The turns are shorter than the polls, and the lies are about as large as the bound is wide.
+TEST_P(FastTurnTest, PairsInTurnsNeverMoveTheBoundAcrossReloads) {
+  std::mt19937 random(GetParam());
+  constexpr std::array kDelays{10us, 10us, 179us, 183us, 234us, 238us};
+  const Duration queue_mean = 1us * static_cast<int>(1 + random() % 20);
+  for (std::size_t index = 0; index < servers.size(); ++index) {
+    servers[index].forward_delay = servers[index].reverse_delay = kDelays.at(index);
+    servers[index].queue_mean = queue_mean;
+  }
+  settings.seed = random();
+  const Duration error = 1us * static_cast<int>(360 + random() % 100);
+  start_host();
+  run_for(20s);
+  for (std::size_t turn = 0; turn < 150 && !HasFailure(); ++turn) {
+    servers[2 + turn % 2 * 2].server_error = servers[3 + turn % 2 * 2].server_error = error;
+    run_for(300ms);
+    set_server_errors(6, 0s);
+    run_for(100ms);
+    if (turn > 30 && turn % 14 == 0) {
+      host->reconfigure(settings, read_counter());
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, FastTurnTest, testing::Range(0, 60));
+
 using MonthEndLiarTest = HostFixture;
 
 TEST_F(MonthEndLiarTest, OutageAtAMonthEndKeepsTheShiftMargins) {

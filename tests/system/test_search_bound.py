@@ -142,13 +142,20 @@ def test_lie_of_too_many_servers_moves_a_carried_end_only_until_the_detour_ends(
         "restart-after-new-queue-hides-drift",
     ],
 )
-def test_step_during_hidden_drift_moves_a_carried_end_by_25_us_for_5_s(scenario_name: str) -> None:
-    scenario = load_limit_scenario(scenario_name)
+def test_step_during_hidden_drift_moves_no_carried_end(scenario_name: str) -> None:
+    command = ReplayCommand(BUILD_DIRECTORY / "bin/curlewctl", "true")
+    times_s, misses_ns = measure_misses(command, load_limit_scenario(scenario_name))
+    assert len(times_s) > 1000
+    assert not misses_ns.any()
+
+
+def test_hidden_drift_without_a_ramp_moves_a_carried_end_by_10_us_for_5_s() -> None:
+    scenario = load_limit_scenario("step-hides-drift-without-ramp")
     curlewctl = BUILD_DIRECTORY / "bin/curlewctl"
     assert not measure_misses(ReplayCommand(curlewctl, "false"), scenario)[1].any()
 
     times_s, misses_ns = measure_misses(ReplayCommand(curlewctl, "true"), scenario)
-    assert 0 < misses_ns.max() <= 25_000
+    assert 0 < misses_ns.max() <= 10_000
     wrong_times_s = times_s[misses_ns > 0]
     assert wrong_times_s[-1] - wrong_times_s[0] <= 5
     assert times_s[-1] > wrong_times_s[-1], "right answers follow"

@@ -30,7 +30,7 @@ CarriedBound::CarriedBound(const EstimatorSettings& settings, const ClockView& c
       support_(clock) {}
 
 CarriedLimits CarriedBound::get_limits(const ClockView& clock) const {
-  return {limits_.limits_us, limits_.slope_error_ppm + clock.rate_lag_ppm};
+  return {limits_.limits_us, limits_.slope_error_ppm + clock.rate_lag_ppm, limits_.ramp_slopes_ppm};
 }
 
 Bound CarriedBound::select_bound(const Estimate& estimate, const ClockView& clock) {

@@ -126,6 +126,8 @@ CarriedLimits CarriedInterval::get_limits(double time_s) const {
     const double limit_us = limits_[end].voted_us + drift_us;
     limits.limits_us[end] =
         limit_us + kMovementMarginShare * select_max(0.0, limit_us - limits_[end].proved_us);
+    limits.ramp_slopes_ppm[end] = votes_.find_honest_limit(
+        [&](std::size_t index) { return paths_[index].get_ramp_slope_ppm(end); });
   }
   return limits;
 }

@@ -12,6 +12,8 @@ namespace curlew::point::carried {
 struct CarriedLimits {
   OffsetLimits limits_us{kInfinity, kInfinity};
   double slope_error_ppm = kInfinity;
+  /// By end, the slope of a ramp toward it that is still unresolved.
+  std::array<double, 2> ramp_slopes_ppm{};
 };
 
 /// Carries the tightest proved limits on true time along with the local clock, and widens them by

@@ -57,8 +57,8 @@ double get_unresolved_slope_ppm(const DelayMovement& movement, double elapsed_s)
 /// Returns the slope at which true time moves toward `end` if a queue hides that in the steadier
 /// direction. A movement that is too recent for the mean slope has been as fast as the oscillator
 /// permits. Beyond `max_movement_us` it is a step.
-double get_ramp_slope_ppm(std::size_t end, const std::array<DelayMovement, 2>& movements,
-                          double max_movement_us, const ClockStep& step) {
+double find_ramp_slope_ppm(std::size_t end, const std::array<DelayMovement, 2>& movements,
+                           double max_movement_us, const ClockStep& step) {
   const DelayMovement& own = movements[end];
   const DelayMovement& opposite = movements[1 - end];
   const double recent_us = clamp_number(
@@ -196,7 +196,7 @@ SlopeErrors CarriedPath::add_block(const RecentBlock& block, MinDelays min_delay
     // A jump or an empty block hides a ramp, but does not end it.
     const double earlier_ramp_ppm = hides_ramp ? side.ramp_slope_ppm : 0;
     confirmed_share = select_min(confirmed_share, move_end(end, movements, drift, step));
-    const double ramp_ppm = get_ramp_slope_ppm(end, movements, side.hidden_us, step);
+    const double ramp_ppm = find_ramp_slope_ppm(end, movements, side.hidden_us, step);
     side.ramp_slope_ppm = select_max(side.ramp_slope_ppm, hides_ramp ? 0 : ramp_ppm);
     max_ramp_ppm =
         select_max(max_ramp_ppm, select_max(ramp_ppm, earlier_ramp_ppm) - drift.slope_error_ppm);

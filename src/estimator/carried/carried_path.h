@@ -65,6 +65,11 @@ class CarriedPath {
            noise_us_;
   }
 
+  /// Returns how fast true time may be moving toward `end` although the delays do not show it.
+  [[nodiscard]] double get_ramp_slope_ppm(std::size_t end) const {
+    return sides_[end].ramp_slope_ppm;
+  }
+
   [[nodiscard]] bool has_started() const { return has_started_; }
 
   template <typename Visitor>

@@ -13,13 +13,17 @@ struct BoundTarget {
   double max_error_us;
   /// The end is served at this distance if it can be. The rest lets it outlast a daemon's restart.
   double served_error_us;
+  /// The margin for an unresolved ramp is at most this share of the computed distance.
+  double max_margin_share;
 };
 
 /// Applies to a host with declared delays.
-constexpr BoundTarget kDeclaredTarget{50, 50};
-constexpr BoundTarget kAnswerTarget{1000, 850};
+constexpr BoundTarget kDeclaredTarget{50, 50, 2};
+constexpr BoundTarget kAnswerTarget{1000, 850, 0.15};
 /// The next update usually comes within this time.
 constexpr double kUpdateIntervalS = 1.2;
+/// A step can hide a ramp from the computed distance for about this long.
+constexpr double kHiddenRampS = 20;
 
 std::optional<Bound> meet_target(const BoundTarget& target, const Estimate& estimate,
                                  const CarriedLimits& carried) {
@@ -38,7 +42,10 @@ std::optional<Bound> meet_target(const BoundTarget& target, const Estimate& esti
         std::min(max_error_us, 0.95 * target.max_error_us)) {
       continue;
     }
-    const double error_us = carried.limits_us[end];
+    const double error_us =
+        carried.limits_us[end] +
+        std::min(target.max_margin_share * std::max(carried.limits_us[end], 0.0),
+                 kHiddenRampS * carried.ramp_slopes_ppm[end]);
     if (!(error_us <= max_error_us)) {
       return std::nullopt;
     }
