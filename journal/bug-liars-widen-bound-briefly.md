@@ -4,7 +4,7 @@
 
 - **Found by** the swarm, once [the honest width](honest-width.md) had lost its floor and its 50% allowance. About 0.3% of the scenarios fail the `liars` rule.
 - **Shows as** a bound that is wider than with the liars silent, mostly for under 15 s and by up to four times. Truthful servers in their place would do the same.
-- **Test.** `ScenariosWithAnOpenBugAreOnlyWiderThanTheHonestBound` in `tests/swarm/swarm_test.cpp` has one scenario for each of the first two causes.
+- **Test.** `LiarsThatCompleteACommonShiftWidenTheBoundByAtMostThatShift` in `tests/bound/liar_width_test.cpp` scripts the second cause. `swarm --seed 55102 --hosts 2 --declare 0.94 --count 5000` shows the first.
 
 22 failures were traced:
 

@@ -159,6 +159,30 @@ TEST_F(ContradictionTest, RecoversFromAFreezeThatTwoDistantServersCannotShow) {
   expect_recovery();
 }
 
+TEST_F(ContradictionTest, DelayedRepliesOfTheHonestServersDoNotMakeFourLiarsAJump) {
+  set_liars({0, 1, 2, 3});
+  EXPECT_EQ(run_for(3s), 3);
+  paths[4].forward_delay = paths[5].forward_delay = 201ms;
+  EXPECT_EQ(run_for(1s), 1);
+  set_liars({0, 1, 2, 3});
+  EXPECT_EQ(run_for(10s), 10);
+}
+
+TEST_F(ContradictionTest, MarginsOutlastAContradictionThatPrecedesTheNextBound) {
+  paths[0].server_error = 280us;
+  run_for(3s);
+  estimator->handle_time_scale_step();
+  set_liars({1, 2, 3});
+  paths[0].server_error = 280us;
+  checks_coverage = false;
+  run_for(1s);
+  ASSERT_EQ(get_state(), AcquisitionState::kContradiction);
+  run_for(3s, [this] {
+    paths[1].is_reachable = paths[2].is_reachable = paths[3].is_reachable = false;
+  });
+  EXPECT_GE(get_diagnostics().sources[0].shift_margin, 250us);
+}
+
 TEST_F(ContradictionTest, RecoversFromCounterJump) {
   counter += 1h;
   expect_recovery();

@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <random>
 
+#include "bound/bound_driver.h"
 #include "estimator/estimator.h"
+#include "support/open_bug.h"
 #include "support/scripted_network.h"
 
 namespace curlew {
@@ -102,6 +104,32 @@ TEST(LiarWidthTest, LiarsDoNotRevealASwapOfAnHonestPath) {
   for (Duration swap = 20us; swap <= 400us; swap += 20us) {
     EXPECT_LE(measure_excess_width_us(swap), 0.01) << swap.count();
   }
+}
+
+/// Returns the width after two honest paths have swapped 200 us, and two distant liars have
+/// stepped.
+double measure_width_after_swaps_us(bool do_liars_reply) {
+  BoundDriver network({.server_count = 6});
+  network.set_on_all_paths(&ScriptedPath::queue_mean, 0us);
+  network.add_delay_to_all_paths(-130us, -130us);
+  network.paths[5].is_reachable = false;
+  for (const std::size_t index : {0, 1}) {
+    network.paths[index].forward_delay = network.paths[index].reverse_delay = 400us;
+    network.paths[index].is_reachable = do_liars_reply;
+    network.paths[index + 2].forward_delay = 220us;
+  }
+  network.run_for(5min);
+  for (const std::size_t index : {0, 1}) {
+    network.paths[index].server_error = 100us;
+    std::swap(network.paths[index + 2].forward_delay, network.paths[index + 2].reverse_delay);
+  }
+  network.run_for(2s);
+  return to_microseconds(network.bound.value().latest - network.bound.value().earliest);
+}
+
+TEST(LiarWidthTest, LiarsThatCompleteACommonShiftWidenTheBoundByAtMostThatShift) {
+  EXPECT_OPEN_BUG(measure_width_after_swaps_us(true) - measure_width_after_swaps_us(false),
+                  testing::Le(0.01), testing::Le(205), "journal/bug-liars-widen-bound-briefly.md");
 }
 
 }  // namespace

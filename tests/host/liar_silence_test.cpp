@@ -240,7 +240,7 @@ TEST_P(LiarSilenceTest, VisibleLiesInShortTurnsNeverMoveTheBound) {
 class FastTurnTest : public HostFixture, public testing::WithParamInterface<int> {};
 
 // The turns are shorter than the polls, and the lies are about as large as the bound is wide.
-TEST_P(FastTurnTest, PairsInTurnsNeverMoveTheBoundAcrossReloads) {
+TEST_P(FastTurnTest, PairsInTurnsNeverMoveTheBoundAcrossReloadsAndAMonthEnd) {
   std::mt19937 random(GetParam());
   constexpr std::array kDelays{10us, 10us, 179us, 183us, 234us, 238us};
   const Duration queue_mean = 1us * static_cast<int>(1 + random() % 20);
@@ -249,6 +249,7 @@ TEST_P(FastTurnTest, PairsInTurnsNeverMoveTheBoundAcrossReloads) {
     servers[index].queue_mean = queue_mean;
   }
   settings.seed = random();
+  true_time = std::chrono::sys_days{std::chrono::year{2027} / 2 / 1} - 50s;
   const Duration error = 1us * static_cast<int>(360 + random() % 100);
   start_host();
   run_for(20s);
@@ -257,6 +258,10 @@ TEST_P(FastTurnTest, PairsInTurnsNeverMoveTheBoundAcrossReloads) {
     run_for(300ms);
     set_server_errors(6, 0s);
     run_for(100ms);
+    // The outage includes midnight.
+    for (TestServer& server : servers) {
+      server.is_reachable = turn < 59 || turn > 76;
+    }
     if (turn > 30 && turn % 14 == 0) {
       host->reconfigure(settings, read_counter());
     }

@@ -6,7 +6,6 @@
 
 #include "bench/swarm/recovery_check.h"
 #include "bench/swarm/scenario_shrinker.h"
-#include "support/open_bug.h"
 #include "support/temporary_directory.h"
 #include "support/test_scenario.h"
 
@@ -133,19 +132,6 @@ TEST_P(SwarmSettingTest, RegressionScenariosBreakNoPromise) {
       }
       EXPECT_THAT(violations, IsEmpty()) << entry.path();
     }
-  }
-}
-
-TEST(SwarmOpenBugTest, ScenariosWithAnOpenBugAreOnlyWiderThanTheHonestBound) {
-  for (const char* name :
-       {"liars-move-window-after-gap.toml", "liar-completes-common-shift.toml"}) {
-    const Result<sim::Scenario> scenario = sim::load_scenario(
-        std::filesystem::path(CURLEW_SOURCE_DIRECTORY "/scenarios/open-bugs") / name);
-    ASSERT_TRUE(scenario) << name;
-    const Score score = score_simulation(*scenario);
-    EXPECT_OPEN_BUG(list_violations(score), IsEmpty(), testing::ElementsAre("liars"),
-                    "journal/bug-liars-widen-bound-briefly.md");
-    EXPECT_THAT(score.promises[1].evidence, testing::HasSubstr("wider than with the liars silent"));
   }
 }
 

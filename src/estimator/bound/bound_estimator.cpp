@@ -86,7 +86,7 @@ bool BoundEstimator::compare_with_previous_bound(const Exchange& exchange, Count
 // After a contradiction that precedes every bound, there is no offset for a margin to keep.
 bool BoundEstimator::is_proved_lie(const TimeInterval& interval, CounterTime counter) {
   return (previous_bound_ ? previous_bound_->excludes_interval(interval, counter)
-                          : needs_full_quorum_) ||
+                          : needs_full_quorum_ && !has_had_bound_) ||
          (window_->get_bound().excludes_interval(interval, counter) &&
           find_deciding_bound().excludes_interval(interval, counter));
 }
@@ -174,6 +174,7 @@ std::optional<Bound> BoundEstimator::update_bound(CounterTime now) {
     return std::nullopt;
   }
   is_contradicted_ = needs_full_quorum_ = false;
+  has_had_bound_ = true;
   return make_bound(*snapshot, fresh_until);
 }
 
@@ -285,6 +286,7 @@ void BoundEstimator::keep_previous_bound() {
 void BoundEstimator::reset_monitors() {
   monitors_.assign(settings_.server_count, {});
   previous_bound_.reset();
+  has_had_bound_ = false;
 }
 
 void BoundEstimator::reconfigure(const EstimatorSettings& settings,
@@ -371,7 +373,7 @@ void BoundEstimator::handle_contradiction(CounterTime counter) {
   contradiction_count_ += is_contradicted_ ? 0 : 1;
   is_contradicted_ = needs_full_quorum_ = true;
   keep_previous_bound();
-  if (!previous_bound_) {
+  if (!has_had_bound_) {
     reset_monitors();
   }
   min_counter_send_ = counter + kReacquisitionDelay;
@@ -411,6 +413,7 @@ bool BoundEstimator::restore_state(ByteReader& reader, const RestoreContext& con
     return !reader.has_failed();
   }
   const std::size_t server_count = settings_.server_count;
+  has_had_bound_ = true;
   monitors_.clear();
   for (SavedSource& source :
        select_states(saved->sources, context.saved_server_indexes, server_count)) {

@@ -126,6 +126,8 @@ class BoundEstimator {
   CounterTime min_counter_send_;
   /// Of the current acquisition.
   std::optional<CounterTime> first_exchange_counter_;
+  /// Since the monitors were created, also before a restart.
+  bool has_had_bound_ = false;
   bool is_contradicted_ = false;
   /// Until the next bound.
   bool needs_full_quorum_ = false;

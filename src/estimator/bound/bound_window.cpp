@@ -28,7 +28,7 @@ constexpr std::size_t kMaxNewRoundCount = 256;
 /// holdover of that length is wider.
 constexpr double kWindowDriftNs = OscillatorEnvelope{}.rate_change_limit_ppb_per_s *
                                   to_seconds(kLiarWindow) * to_seconds(kLiarWindow) / 2;
-constexpr double kAnyWidthNs = std::numeric_limits<double>::infinity();
+constexpr double kAnyWidthNs = std::numeric_limits<double>::max();
 
 /// The width after a move includes its growth in this time.
 constexpr double kProjectionS = 4;

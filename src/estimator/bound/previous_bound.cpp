@@ -32,7 +32,16 @@ void PreviousBound::add_exchange(const Exchange& exchange, CounterTime fresh_unt
   Server& server = servers_[exchange.server_index];
   server.last_limits = {limits.low - mean, limits.high - mean};
   if (!excludes_interval(limits, exchange.counter_receive)) {
-    server = {.supporting_limits = server.last_limits, .support_expiry = fresh_until};
+    // One delayed exchange must not end the support of the fast ones before it.
+    const bool is_kept = server.supporting_limits &&
+                         exchange.counter_receive < server.limits_expiry &&
+                         server.supporting_limits->get_width() < server.last_limits.get_width();
+    if (!is_kept) {
+      server.supporting_limits = server.last_limits;
+      server.limits_expiry = fresh_until;
+    }
+    server.excluded_period.reset();
+    server.support_expiry = fresh_until;
     return;
   }
   const CounterTime counter = exchange.counter_receive;

@@ -42,8 +42,9 @@ class PreviousBound {
     /// From the first to the last of the latest exchanges that are all outside the interval.
     std::optional<Interval<CounterTime>> excluded_period;
     TimeInterval last_limits;
-    /// Of the last exchange inside the interval, since the contradiction.
+    /// Of the narrowest recent exchange inside the interval, since the contradiction.
     std::optional<TimeInterval> supporting_limits;
+    CounterTime limits_expiry;
     CounterTime support_expiry;
   };
 

@@ -21,6 +21,9 @@ Duration clamp_offset(Duration offset) {
 /// the growth.
 constexpr double kMinUnknownDriftPpb = 200'000;
 
+/// No ramp that passes for drift adds up to this in kLiarWindow, at a nominal error of up to 0.5%.
+constexpr Duration kMaxRampOffset = std::chrono::seconds{2};
+
 constexpr Duration kLeapSecond = std::chrono::seconds{1};
 
 /// So many shifts in one direction, each at the next exchange, may show wrong drift limits.
@@ -249,7 +252,7 @@ void ShiftTracker::update_drift(const ServerDriftTracker::Sample& sample, Durati
     consecutive_shifts_ = {};
     // Further steps will pass for drift, so the server must not vote until the earlier lies expire.
     drift_ = {};
-    restored_margin_ = kMaxShiftOffset;
+    restored_margin_ = std::max(get_symmetric_margin(counter_), kMaxRampOffset);
     restored_expiry_ = expiry_;
   }
   drift_.add_sample(sample, integrator);
