@@ -15,8 +15,13 @@ answering at the durable ceiling keeps the order. It was an option, because each
 | First answer | 27 ms | 37 ms |
 | Answered, in `storm-short` | 79.65% | 79.63% |
 
-**Cost.** A dead daemon, or a failed, stalled or read-only disk, ends the answers within 20 to 30 s. So does a full disk that copies on write, or that has no `ceiling` file yet.
+**Cost.** A dead daemon, or a failed, stalled or read-only disk, ends the answers within 20 to 30 s. So does a full disk that copies on write, or that has neither a `ceiling` file nor a backup to rename.
 A first start on such a disk gives no answers. `durable_ceiling = false` restores the earlier behavior, and `check-config` warns of a state directory that cannot be written.
+
+**Open.** An inherited segment is never extended after a save. If a restart restores no bound, as in a boot whose disk has always been full, an outage ends the answers within 30 s
+(the expected failure `RestartOfABootWithAFullDiskKeepsTheHoldover`).
+
+A model tester found that, [a stale slot](bug-stale-slot-hides-calibration.md), and [an outage at the upgrade](bug-upgrade-on-full-disk-ends-answers.md).
 
 **Rejected.** Writing the slot at each save doubles the synchronous writes, and gains nothing while the calibration can be written.
 

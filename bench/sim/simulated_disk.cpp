@@ -1,6 +1,7 @@
 #include "bench/sim/simulated_disk.h"
 
 #include <algorithm>
+#include <cerrno>
 #include <utility>
 
 namespace curlew::sim {
@@ -78,7 +79,8 @@ Result<> SimulatedDisk::reserve_file(const std::string& name, std::size_t /*byte
   if (Entry& entry = get_entry(name); entry.inode == nullptr) {
     CURLEW_RETURN_IF_ERROR(begin_modification(true));
     if (fault_mode_ == DiskFaultMode::kFull) {
-      return make_failure("{}: no space left on simulated disk", name);
+      errno = ENOSPC;
+      return make_errno_failure("cannot reserve {} on the simulated disk", name);
     }
     // The file grows at its first use, which saves the memory of a large fleet.
     entry.inode = entry.durable_inode = std::make_shared<Inode>(Inode{.is_synced = true});

@@ -44,6 +44,9 @@ LoadedCalibrations CalibrationStore::load_calibrations() {
 
 SaveResult CalibrationStore::save_with_ceiling(ByteView encoded_calibration, bool needs_ceiling) {
   if (Result<> result = save_calibration(encoded_calibration); !result) {
+    if (needs_ceiling && has_valid_current_file_) {
+      ceiling_file_.reuse_blocks_of(kPreviousName);
+    }
     return {std::move(result), needs_ceiling && ceiling_file_.save_ceiling(encoded_calibration)};
   }
   if (needs_ceiling) {

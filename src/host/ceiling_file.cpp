@@ -1,6 +1,9 @@
 #include "host/ceiling_file.h"
 
+#include <algorithm>
+#include <cerrno>
 #include <optional>
+#include <tuple>
 #include <utility>
 
 namespace curlew {
@@ -36,31 +39,61 @@ void complete_slot(Calibration& slot, const Calibration& older) {
   }
 }
 
+/// Sequence numbers alone are no order, because a rollback or a replaced directory repeats them.
+bool is_newer_slot(const Calibration& slot, const Calibration& other) {
+  const bool is_later_in_boot =
+      slot.counter_identity == other.counter_identity && slot.saved_counter > other.saved_counter;
+  // A consent to a backward jump lowers the ceiling.
+  return slot.sequence > other.sequence ? is_later_in_boot || slot.ceiling >= other.ceiling
+                                        : is_later_in_boot && slot.ceiling > other.ceiling;
+}
+
 }  // namespace
 
 Result<> CeilingFile::load_slots(std::vector<Calibration>& generations) {
   CURLEW_ASSIGN_OR_RETURN(const std::optional<Bytes> bytes,
                           file_system_.read_file(kCeilingFileName, kSlotCount * kSlotSize));
   std::optional<Calibration> newest;
+  std::uint64_t max_sequence = 0;
   for (std::size_t index = 0; bytes && index * kSlotSize < bytes->size(); ++index) {
     ByteReader reader(ByteView(*bytes).subspan(index * kSlotSize));
-    if (Result<Calibration> slot = decode_calibration(reader.read_sized_bytes());
-        slot && (!newest || slot->sequence > newest->sequence)) {
+    Result<Calibration> slot = decode_calibration(reader.read_sized_bytes());
+    if (!slot) {
+      continue;
+    }
+    may_have_slots_ = true;
+    max_sequence = std::max(max_sequence, slot->sequence);
+    if (newest ? is_newer_slot(*slot, *newest)
+               : generations.empty() || is_newer_slot(*slot, generations.front())) {
       newest = std::move(*slot);
       next_slot_index_ = (index + 1) % kSlotCount;
     }
   }
-  if (newest && (generations.empty() || newest->sequence > generations.front().sequence)) {
+  if (newest) {
     if (!generations.empty()) {
       complete_slot(*newest, generations.front());
     }
     generations.insert(generations.begin(), std::move(*newest));
   }
+  if (!generations.empty()) {
+    // The next save then outranks each stale slot.
+    generations.front().sequence = std::max(generations.front().sequence, max_sequence);
+  }
   return {};
 }
 
 Result<> CeilingFile::reserve_slots() {
-  return file_system_.reserve_file(kCeilingFileName, kSlotCount * kSlotSize);
+  CURLEW_RETURN_IF_ERROR(file_system_.reserve_file(kCeilingFileName, kSlotCount * kSlotSize));
+  may_have_slots_ = true;
+  return {};
+}
+
+void CeilingFile::reuse_blocks_of(const std::string& spare_name) {
+  errno = 0;
+  if (!may_have_slots_ && !reserve_slots() && (errno == ENOSPC || errno == EDQUOT)) {
+    // After a failure, save_ceiling() reports that the file has no space.
+    std::ignore = file_system_.rename_file(spare_name, kCeilingFileName);
+  }
 }
 
 Result<> CeilingFile::save_ceiling(ByteView encoded_calibration) {

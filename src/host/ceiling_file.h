@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <string>
 #include <vector>
 
 #include "common/file_system.h"
@@ -23,6 +24,9 @@ class CeilingFile {
   /// Allocates the file and keeps it open, unless that has been done.
   [[nodiscard]] Result<> reserve_slots();
 
+  /// If the file has no slots, and the disk no space for them, renames `spare_name` to it.
+  void reuse_blocks_of(const std::string& spare_name);
+
   /// Durably overwrites the older slot with a part of `encoded_calibration`.
   [[nodiscard]] Result<> save_ceiling(ByteView encoded_calibration);
 
@@ -30,6 +34,7 @@ class CeilingFile {
   FileSystem& file_system_;
   /// The other slot has the latest durable ceiling, if any does.
   std::size_t next_slot_index_ = 0;
+  bool may_have_slots_ = false;
 };
 
 }  // namespace curlew

@@ -2,6 +2,7 @@
 
 #include "client/page_reader.h"
 #include "host/jump_fixture.h"
+#include "support/open_bug.h"
 
 namespace curlew {
 namespace {
@@ -244,6 +245,50 @@ TEST_F(JumpInvariantTest, TornSlotLeavesThePreviousCeiling) {
     EXPECT_GT(CalibrationStore(disk).load_calibrations().generations[0].ceiling,
               newest_ceiling - 11s);
   }
+}
+
+TEST_F(JumpInvariantTest, StaleSlotWithAHigherSequenceHidesNoNewerCalibration) {
+  const sim::DiskImage early_image = disk.get_image();
+  disk.set_fault_mode(sim::DiskFaultMode::kFull);
+  run_for(10min);
+  kill_host();
+  const Bytes stale_slots = disk.get_image().at("ceiling");
+  // Release 0.6.0 ignores the slots, and continues the calibration's sequence.
+  disk.set_fault_mode(std::nullopt);
+  disk.restore_image(early_image);
+  start_host();
+  run_for(3min);
+  const UnixTime last_time{Duration{read_clock().time_ns}};
+  kill_host();
+  sim::DiskImage image = disk.get_image();
+  image.at("ceiling") = stale_slots;
+  disk.restore_image(image);
+  const Calibration loaded = CalibrationStore(disk).load_calibrations().generations[0];
+  EXPECT_GT(loaded.ceiling, last_time);
+  EXPECT_GT(loaded.sequence, 60U);
+}
+
+TEST_F(JumpInvariantTest, FullDiskWithoutACeilingFileGivesItTheBlocksOfTheBackup) {
+  kill_host();
+  sim::DiskImage image = disk.get_image();
+  image.erase("ceiling");
+  disk.restore_image(image);
+  disk.set_fault_mode(sim::DiskFaultMode::kFull);
+  start_host();
+  run_for(2min);
+  EXPECT_EQ(unanswered_probe_count, 0);
+  EXPECT_EQ(disk.get_image().at("calibration"), image.at("calibration"));
+}
+
+TEST_F(JumpInvariantTest, RestartOfABootWithAFullDiskKeepsTheHoldover) {
+  disk.set_fault_mode(sim::DiskFaultMode::kFull);
+  reboot_machine(1min);
+  synchronize_host();
+  stop_servers(6);
+  restart_host();
+  run_for(45s);
+  EXPECT_OPEN_BUG(unanswered_probe_count, testing::Eq(0), testing::Le(1300),
+                  "journal/durable-ceiling.md");
 }
 
 TEST_F(JumpInvariantTest, RestartWithAnEmptyDiskKeepsAnsweringUntilItsFirstSave) {

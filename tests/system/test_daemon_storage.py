@@ -14,6 +14,7 @@ import curlew
 import pytest
 from curlew_daemon import Host, clear_fault, start_local_servers
 from namespaces import requires_mount_namespace, wrap_in_mounts
+from open_bug import expect_open_bug
 from programs import build_command, run_program, start_program, wait_until
 
 
@@ -125,6 +126,29 @@ def test_stalled_load_does_not_prolong_the_answers_of_other_settings(
         wait_until(lambda: clock.now() is None, "the end of the answers")
         # The new daemon has no status until its wait for the load ends.
         assert host.query_json("status")["process_id"] == previous_process_id
+
+
+def test_stalled_load_keeps_the_answers_after_a_harmless_change(
+    tmp_path: Path, addresses: list[str]
+) -> None:
+    host = Host(tmp_path, addresses, fault_path=tmp_path / "fault")
+    with host.start_daemon():
+        host.wait_for_rate()
+    clock = curlew.Clock(host.runtime_directory)
+    assert clock.now()
+    (tmp_path / "fault").write_text("r")
+    with start_local_servers(1) as added_addresses:
+        with host.config_path.open("a") as file:
+            file.write(f'\n[[server]]\naddress = "{added_addresses[0]}"\n')
+        with host.start_daemon():
+            time.sleep(8)
+            reading = clock.now()
+    expect_open_bug(
+        reading,
+        is_correct=reading is not None,
+        has_symptom=reading is None,
+        journal_file="journal/bug-stalled-start-keeps-replaced-servers.md",
+    )
 
 
 @pytest.mark.parametrize("has_calibration", [True, False])
