@@ -219,8 +219,7 @@ TEST_P(LiarSilenceTest, VisibleLiesInShortTurnsNeverMoveTheBound) {
     std::shuffle(indexes.begin(), indexes.begin() + static_cast<int>(liar_count), random);
     std::vector<std::size_t> liars;
     std::ranges::copy_if(std::span(indexes).first(liar_count), std::back_inserter(liars),
-                         is_visible);
-    liars.resize(std::min<std::size_t>(liars.size(), 2));
+                         [&](std::size_t index) { return liars.size() < 2 && is_visible(index); });
     for (const std::size_t index : liars) {
       lying.servers[index].server_error = error;
     }
