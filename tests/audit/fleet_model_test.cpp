@@ -6,6 +6,7 @@
 #include <deque>
 
 #include "audit/indexed_history.h"
+#include "support/open_bug.h"
 
 namespace curlew {
 namespace {
@@ -131,6 +132,13 @@ TEST_P(FleetModelTest, NoWrongAnswerWithARecordedFaultIsProvedAndMostRightOnesAr
   EXPECT_THAT(counts.false_passes, testing::IsEmpty());
   EXPECT_GT(counts.shown_count, 0);
   EXPECT_LT(counts.failed_right_count, counts.right_count / 2);
+}
+
+TEST(FleetModelOpenBugTest, PassesAStepBelowTheResolution) {
+  AnswerCounts counts;
+  check_fleet(41371, /*has_local_faults=*/true, counts);
+  EXPECT_OPEN_BUG(counts.false_passes.size(), testing::Eq(0), testing::Le(2),
+                  "journal/audit-positive-evidence.md");
 }
 
 INSTANTIATE_TEST_SUITE_P(Batches, FleetModelTest,
