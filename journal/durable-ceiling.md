@@ -17,6 +17,8 @@ answering at the durable ceiling keeps the order. It was an option, because each
 
 **Cost.** A dead daemon, or a failed, stalled or read-only disk, ends the answers within 20 to 30 s. So does a full disk that copies on write, or that has neither a `ceiling` file nor a backup to rename.
 A first start on such a disk gives no answers. `durable_ceiling = false` restores the earlier behavior, and `check-config` warns of a state directory that cannot be written.
+After a reboot, servers that are behind make the host wait 41 s where it waited under 30 s.
+A slot from before the rate is learned can raise `calibration_rejected` at the next start, although its ceiling counts.
 
 **Open.** An inherited segment is never extended after a save. If a restart restores no bound, as in a boot whose disk has always been full, an outage ends the answers within 30 s
 (the expected failure `RestartOfABootWithAFullDiskKeepsTheHoldover`).

@@ -31,6 +31,14 @@ TEST_F(UnlimitedHoldoverTest, LostPageIsOrderedAfterSavesHaveFailed) {
   expect_limit(ServiceLimit::kBehindServedTime);
 }
 
+TEST_F(JumpInvariantTest, LostPageIsOrderedAfterSavesHaveFailed) {
+  disk.set_fault_mode(sim::DiskFaultMode::kFull);
+  run_for(1h);
+  set_server_errors(6, -30s);
+  restart_without_page();
+  expect_limit(ServiceLimit::kBehindServedTime);
+}
+
 TEST_F(JumpInvariantTest, LostPageCostsMillisecondsWithHonestServers) {
   restart_without_page();
   EXPECT_LT(run_until_answer(), 100ms);

@@ -105,8 +105,13 @@ TEST_P(UnsavedDisputeTest, NeedsFinalDenialsAfterAReload) {
 INSTANTIATE_TEST_SUITE_P(Directions, UnsavedDisputeTest,
                          testing::Combine(testing::Values(1, -1), testing::Values(2)));
 
-TEST_F(LeapSecondTest, UnsavedCancellationOutlastsARestart) {
-  settings.guards.requires_durable_ceiling = false;
+/// The parameter is `durable_ceiling`.
+class UnsavedCancellationTest : public LeapSecondTest, public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(DurableCeiling, UnsavedCancellationTest, testing::Bool());
+
+TEST_P(UnsavedCancellationTest, UnsavedCancellationOutlastsARestart) {
+  settings.guards.requires_durable_ceiling = GetParam();
   servers.assign(6, TestServer{announce_insertion});
   start_before_midnight(0);
   run_for(3min - 19s);
@@ -121,8 +126,8 @@ TEST_F(LeapSecondTest, UnsavedCancellationOutlastsARestart) {
   run_for(20s);
 }
 
-TEST_F(LeapSecondTest, UnsavedCancellationOfADeletedSecondOutlastsARestart) {
-  settings.guards.requires_durable_ceiling = false;
+TEST_P(UnsavedCancellationTest, UnsavedCancellationOfADeletedSecondOutlastsARestart) {
+  settings.guards.requires_durable_ceiling = GetParam();
   servers.assign(6, TestServer{[](ReferenceReading& reading) {
                    reading.leap = LeapIndicator::kDeleteSecond;
                  }});

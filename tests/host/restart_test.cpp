@@ -333,14 +333,19 @@ TEST_F(HostFixture, UpgradeKeepsThePageWhileItIsNarrowerThanTheNewBound) {
   EXPECT_EQ(unanswered_probe_count, 0);
 }
 
-class DiskFaultTest : public RestartTest, public testing::WithParamInterface<sim::DiskFaultMode> {};
+/// The second parameter is `durable_ceiling`.
+class DiskFaultTest : public RestartTest,
+                      public testing::WithParamInterface<std::pair<sim::DiskFaultMode, bool>> {};
 
 TEST_P(DiskFaultTest, RaisesAnAlarmReportsNoSaveAndKeepsServing) {
-  disable_durable_ceiling();
+  const auto [fault_mode, has_durable_ceiling] = GetParam();
+  if (!has_durable_ceiling) {
+    disable_durable_ceiling();
+  }
   const AlarmKind expected_alarm =
-      GetParam() == sim::DiskFaultMode::kStall ? AlarmKind::kSaveStalled : AlarmKind::kSaveFailed;
+      fault_mode == sim::DiskFaultMode::kStall ? AlarmKind::kSaveStalled : AlarmKind::kSaveFailed;
   const std::uint64_t sequence = host->get_progress().saved_calibration->sequence;
-  disk.set_fault_mode(GetParam());
+  disk.set_fault_mode(fault_mode);
   run_for(5min);
   EXPECT_TRUE(is_alarm_active(expected_alarm));
   EXPECT_EQ(alarms.size(), 1U);
@@ -354,8 +359,10 @@ TEST_P(DiskFaultTest, RaisesAnAlarmReportsNoSaveAndKeepsServing) {
 }
 
 INSTANTIATE_TEST_SUITE_P(AllModes, DiskFaultTest,
-                         testing::Values(sim::DiskFaultMode::kFull, sim::DiskFaultMode::kError,
-                                         sim::DiskFaultMode::kStall));
+                         testing::Values(std::pair{sim::DiskFaultMode::kFull, true},
+                                         std::pair{sim::DiskFaultMode::kFull, false},
+                                         std::pair{sim::DiskFaultMode::kError, false},
+                                         std::pair{sim::DiskFaultMode::kStall, false}));
 
 }  // namespace
 }  // namespace curlew

@@ -242,6 +242,11 @@ TEST(SimulationTest, DiskFaultsRaiseAlarmsAndDoNotStopService) {
       "{at = '2m', duration = '1s', kind = 'restart', mode = 'crash', disk = "
       "'corrupt', hosts = [3, 3]}");
   EXPECT_LT(score_simulation(scenario).fleet.availability, 1);
+  const sim::Scenario usable_disks = make_short_scenario(
+      "{at = '2m', kind = 'disk_fault', mode = 'full', hosts = [0, 0]},"
+      "{at = '2m', duration = '1s', kind = 'restart', mode = 'crash', disk = "
+      "'corrupt', hosts = [3, 3]}");
+  EXPECT_EQ(score_simulation(usable_disks).fleet.availability, 1);
   scenario.durable_ceiling = false;
   const Score score = score_simulation(scenario);
   const std::map<std::string, std::int64_t> expected = {

@@ -179,18 +179,35 @@ def test_load_that_exceeds_its_timeout_loses_neither_time_nor_the_calibration(
         assert host.read_checked_time() > time_ns
 
 
+@pytest.mark.parametrize("fault_code", ["f", "e", "s"], ids=["full", "error", "stall"])
+def test_first_start_on_an_unusable_disk_answers_after_the_repair(
+    tmp_path: Path, addresses: list[str], fault_code: str
+) -> None:
+    host = Host(tmp_path, addresses, fault_path=tmp_path / "fault")
+    (tmp_path / "fault").write_text(fault_code)
+    with host.start_daemon() as daemon:
+        host.wait_for_status(process_id=daemon.pid, limit="commit_wait")
+        clock = curlew.Clock(host.runtime_directory)
+        time.sleep(2)
+        assert clock.now() is None
+        clear_fault(tmp_path / "fault")
+        wait_until(clock.now, "an answer")
+
+
 class TracedSaves:
     """Restarts a daemon, and traces the calls on its state directory from SIGTERM on."""
 
-    def __init__(self, directory: Path, addresses: list[str]) -> None:
-        settings = 'history.enabled = false\nlog_level = "warn"\ndurable_ceiling = false'
+    def __init__(self, directory: Path, addresses: list[str], setting: str) -> None:
+        settings = f'history.enabled = false\nlog_level = "warn"\n{setting}'
         self.host = Host(directory, addresses, settings)
         self.durable_sequence = 0
         self.exit_code = 0
+        self.has_durable_ceiling = not setting
+        self.is_slot_newest = False
 
     def trace_save(self, *strace_options: str) -> list[str]:
         """Checks what the daemon loads, and returns the names of its save's system calls."""
-        names = ("", "calibration", "calibration.new", "calibration.old")
+        names = ("", "calibration", "calibration.new", "calibration.old", "ceiling")
         paths = [f"--trace-path={self.host.state_directory / name}" for name in names]
         # Without a page, the first answer shows that this process has something to save.
         (self.host.runtime_directory / "clock").unlink(missing_ok=True)
@@ -198,7 +215,9 @@ class TracedSaves:
             loaded = self.host.wait_for_status(process_id=daemon.pid, state="serving")[
                 "loaded_calibration"
             ]
-            assert (loaded["sequence"] if loaded else 0) >= self.durable_sequence
+            # A slot of `ceiling` has no estimator's state, and these daemons learn no rate.
+            is_slot_loaded = self.is_slot_newest and not loaded
+            assert is_slot_loaded or (loaded["sequence"] if loaded else 0) >= self.durable_sequence
             with start_program(
                 shutil.which("strace") or "strace",
                 "-f",
@@ -215,6 +234,10 @@ class TracedSaves:
                 daemon.terminate()
                 self.exit_code = daemon.wait(60)
                 trace = strace.stderr.read()
+        # A slot shows in the sequence number that the next save continues.
+        assert not is_slot_loaded or get_saved_sequence(self.host) > self.durable_sequence + 1
+        has_failed = self.host.query_json("status")["failed_save_count"] > 0
+        self.is_slot_newest = self.has_durable_ceiling and has_failed
         self.durable_sequence = max(self.durable_sequence, get_saved_sequence(self.host))
         # The polling thread, whose ID is the process ID, must make none of the calls.
         calls = re.findall(rf"^\[pid +(?!{daemon.pid}\])(\d+)\] (\w+)\(", trace, re.M)
@@ -236,25 +259,29 @@ SAVE_CALLS = [
     "fsync",
     "close",
 ]
+# A process's first save then opens the file `ceiling`.
+RESERVATION_CALLS = ["openat", "read", "fsync", "openat", "fsync", "close"]
 
 
+@pytest.mark.parametrize("setting", ["", "durable_ceiling = false"], ids=["default", "unlimited"])
 @pytest.mark.parametrize("fault", ["signal=KILL", "error=EIO"])
 def test_fault_at_each_system_call_of_a_save(
-    tmp_path: Path, addresses: list[str], monkeypatch: pytest.MonkeyPatch, fault: str
+    tmp_path: Path, addresses: list[str], monkeypatch: pytest.MonkeyPatch, fault: str, setting: str
 ) -> None:
     # LeakSanitizer cannot run in a traced process.
     monkeypatch.setenv("ASAN_OPTIONS", "detect_leaks=0")
-    saves = TracedSaves(tmp_path, addresses)
+    saves = TracedSaves(tmp_path, addresses, setting)
     call_counts: collections.Counter[str] = collections.Counter()
-    for call in SAVE_CALLS:
+    calls = SAVE_CALLS if setting else SAVE_CALLS + RESERVATION_CALLS
+    for index, call in enumerate(calls):
         # Checks the state that the previous fault left, and restores the current file.
         saves.trace_save()
-        assert saves.trace_save()[-len(SAVE_CALLS) :] == SAVE_CALLS
+        assert saves.trace_save()[-len(calls) :] == calls
         call_counts[call] += 1
         saves.trace_save(f"--inject={call}:{fault}:when={call_counts[call]}")
         if fault == "signal=KILL":
             assert saves.exit_code == -signal.SIGKILL
-        elif call != "close":
+        elif call != "close" and index < len(SAVE_CALLS):
             assert saves.host.query_json("status")["failed_save_count"] > 0
     saves.trace_save()
     assert saves.durable_sequence >= len(SAVE_CALLS)
