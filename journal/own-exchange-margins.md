@@ -73,6 +73,11 @@ A first exchange behind a queue shows only a part of a lie. The next four now ad
 | `true` | 100, 100; 94.2, 94.4 | 99.9, 100; 48.9, 47.9 |
 | `"quiet_direction"` | 100, 100; 75.1, 75.1 | 100, 100; 48.2, 47.5 |
 
+`compare_builds.py` gave 72.66% and 72.39% of declared 50 us bounds on 120 scenarios, together with [the review of declarations](declaration-votes.md). None lost 5 points.
+
+**Open:** an honest relay whose ends jump in the same direction now gets a margin. With six relays that redraw both ends within 900 us every 8 s, 171 of 600 s have no answer, against none in 0.6.0.
+`relays-realistic` keeps all answers. `RelaysWhoseEndsJumpBothWaysKeepTrueTimeButCostAnswers` asserts it.
+
 Outside the fault model:
 
 - A host follows four of six servers that step together after 3 minutes, not 2 s. Five, or four beside a silent one, still take 2 s.

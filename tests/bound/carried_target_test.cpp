@@ -189,9 +189,10 @@ TEST(CarriedServerErrorTest, ErrorThatTheProofIncludesCountsOnce) {
   const auto count_wide_bound = [&] { wide_count += driver.get_max_error() > 50us ? 1 : 0; };
   // After the step, the end has the margin for an unresolved ramp.
   driver.run_for(1min, count_wide_bound);
-  EXPECT_LE(std::exchange(wide_count, 0), 11);
+  const int first_count = wide_count;
   driver.run_for(4min, count_wide_bound);
-  EXPECT_LE(wide_count, 3);
+  EXPECT_LE(wide_count - first_count, 3);
+  EXPECT_OPEN_BUG(wide_count, testing::Le(3), testing::Le(12), "journal/hidden-drift-margin.md");
 }
 
 TEST(CarriedServerErrorTest, DetourInTheFirstMinuteKeepsTheTarget) {

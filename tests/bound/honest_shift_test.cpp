@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "bound/alternating_liar_fixture.h"
+#include "support/open_bug.h"
 
 namespace curlew {
 namespace {
@@ -76,6 +77,27 @@ TEST_F(HonestShiftTest, RelaysWhoseEndsAgeAndNarrowGetNoMargin) {
       }
     });
   }
+}
+
+// An end that jumps outward while the other jumps inward has the timestamps of a lie.
+TEST_F(HonestShiftTest, RelaysWhoseEndsJumpBothWaysKeepTrueTimeButCostAnswers) {
+  set_on_all_paths(&ScriptedPath::is_relay, true);
+  const auto count_unanswered_updates = [this](Duration max_distance) {
+    return run_for(10min, [&] {
+      for (std::size_t index = 0; index < paths.size(); ++index) {
+        ASSERT_TRUE(max_distance > 50us || get_diagnostics().sources[index].shift_margin == 0us);
+        if (random() % 8 == 0) {
+          const Duration early_distance = draw_duration(0us, max_distance);
+          const Duration late_distance = draw_duration(0us, max_distance);
+          paths[index].server_error = (late_distance - early_distance) / 2;
+          paths[index].root_distance = (late_distance + early_distance) / 2 + 1ns;
+        }
+      }
+    });
+  };
+  EXPECT_EQ(count_unanswered_updates(50us), 0);
+  EXPECT_OPEN_BUG(count_unanswered_updates(900us), testing::Eq(0), testing::Le(180),
+                  "journal/own-exchange-margins.md");
 }
 
 TEST_F(HonestShiftTest, FullQueuesInBothDirectionsKeepTheAnswers) {

@@ -6,6 +6,7 @@
 #include "estimator/bound/bound_estimator.h"
 #include "estimator/bound/bound_window.h"
 #include "estimator/bound/saved_state.h"
+#include "support/open_bug.h"
 
 namespace curlew {
 namespace {
@@ -137,11 +138,14 @@ TEST(WindowLengthTest, PollIntervalsOfLiarsDoNotShortenTheLifetime) {
       EXPECT_GE(max_age, expected_lifetime - 2s);
       // Any two of the replying servers may be the liars. At slow polls, a move can widen the
       // bound.
-      if (honest_interval <= 5s || liar_interval == 1s ||
-          (honest_interval == 16s && liar_interval == 0s)) {
+      const bool has_slow_liars = honest_interval == 16s && liar_interval > 16s;
+      const bool has_silent_liars = honest_interval > 16s && liar_interval == 0s;
+      if (has_slow_liars || has_silent_liars) {
+        const double max_age_s = has_slow_liars ? 722 : (honest_interval == 64s ? 900 : 7500);
+        EXPECT_OPEN_BUG(to_seconds(max_age), testing::Le(to_seconds(expected_lifetime + 2s)),
+                        testing::Le(max_age_s), "journal/bug-liars-move-window.md");
+      } else {
         EXPECT_LE(max_age, expected_lifetime + 2s);
-      } else if (liar_interval > 0s) {
-        EXPECT_LE(max_age, 722s);
       }
     }
   }

@@ -55,7 +55,7 @@ FLAPS = [make_fault("detour", time_s, time_s + 10, 5e-4, (0, 1)) for time_s in r
             0.4,
             id="crash_after_step",
         ),
-        pytest.param(1, [], list(map(make_crash, range(120, 350, 10))), 0.75, id="crashes"),
+        pytest.param(1, [], list(map(make_crash, range(120, 350, 10))), 0.77, id="crashes"),
     ],
 )
 def test_faults_during_a_detour_keep_the_answers(
