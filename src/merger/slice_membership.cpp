@@ -124,10 +124,11 @@ bool is_own_time(const SliceJob& job, const StreamSource& line, const MergedSour
   const bool may_be_replacement = source.membership.role == SourceRole::kExpected &&
                                   end_ns <= line.lifetime.begin_ns &&
                                   !had_index(line.lifetime.begin_ns - (end_ns - begin_ns));
-  return had_index(begin_ns) ||
-         (!may_be_replacement &&
-          record.is_host_after(
-              line, std::max(source.previous_end_ns, record.get_previous_end_ns(job.interval))));
+  const std::int64_t previous_end_ns =
+      std::max(source.previous_end_ns, record.get_previous_end_ns(job.interval));
+  // The index of an earlier lifetime proves nothing about the host that has replaced it.
+  return (had_index(begin_ns) && !had_index(previous_end_ns - (end_ns - begin_ns))) ||
+         (!may_be_replacement && record.is_host_after(line, previous_end_ns));
 }
 
 void settle_members(const SliceJob& job, std::span<const StreamSource> lines,

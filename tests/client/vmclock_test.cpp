@@ -55,9 +55,13 @@ class VmClockReaderTest : public testing::Test {
 
 TEST_F(VmClockReaderTest, NewMarkerEndsEveryKindOfRead) {
   Stamp stamp;
-  // A thread's first answer never comes from the inline read.
-  EXPECT_TRUE(clock->read().has_time());
-  EXPECT_EQ(clock->try_read_inline(stamp), page.get_page().counter_kind == CounterKind::kTsc);
+  // The inline read answers only in the same period of kInlineReadTicks as a full read.
+  bool has_inline_answer = false;
+  for (int attempt = 0; attempt < 1000 && !has_inline_answer; ++attempt) {
+    ASSERT_TRUE(clock->read().has_time());
+    has_inline_answer = clock->try_read_inline(stamp);
+  }
+  EXPECT_EQ(has_inline_answer, page.get_page().counter_kind == CounterKind::kTsc);
   write_marker(2);
   EXPECT_FALSE(clock->try_read_inline(stamp));
   EXPECT_FALSE(clock->now());

@@ -125,6 +125,25 @@ def test_host_that_returns_with_its_index_completes_its_earlier_lifetime(
     assert stream.run_command("follow", *options).returncode == 0
 
 
+def test_host_that_returns_completes_no_slice_of_its_replacement(stream: DirectoryStream) -> None:
+    stream.start_publishers()
+    stream.start_mergers()
+    stream.wait_for_states(COMPLETE)
+    stream.kill_process("b")
+    (stream.directory / "c").mkdir()
+    failover_ns = (time.time_ns() // SECOND_NS + 1) * SECOND_NS
+    failback_ns = failover_ns + SECOND_NS
+    options = [*stream.merger_options, "--from", failover_ns, "--to", failback_ns]
+    restart_mergers(stream, f"a a\nb b to={failover_ns}\n")
+    restart_mergers(stream, f"a a\nb c from={failover_ns}\n")
+    assert "lacks b" in stream.run_command("follow", *options, "--sealed").stderr
+    restart_mergers(stream, f"a a\nb c from={failover_ns} to={failback_ns}\n")
+    restart_mergers(stream, f"a a\nb b from={failback_ns}\n")
+    stream.start_publishers("b")
+    result = stream.run_command("follow", *options)
+    assert (result.returncode, "its events: b" in result.stderr) == (1, True), result.stderr
+
+
 def test_recomputed_slice_of_a_removed_host_has_a_gap(stream: DirectoryStream) -> None:
     write_each_slice(stream, "b/feed.stamps", 2)
     stream.start_publishers()
