@@ -140,7 +140,12 @@ void StoreSet::record_membership(bool has_compared_all_runs) {
              known.store_id != member.get_store_id();
     });
     if (member.writer || (!member.is_empty() && !member.read_error)) {
+      const auto write_error = member.write_error;
       commit_membership(member, added);
+      // An earlier identifier of another store shows that store's next loss too.
+      if (member.membership.store_sets == added.store_sets) {
+        member.write_error = write_error;
+      }
     }
   }
 }

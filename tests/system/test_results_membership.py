@@ -94,6 +94,14 @@ def test_stores_that_are_added_while_down_are_no_lost_majority(tmp_path: Path) -
     run_bench(tmp_path, "results", "repair", *options)
 
 
+def test_repair_needs_no_write_to_the_intact_stores(tmp_path: Path) -> None:
+    record_run(tmp_path, "run", *OPTIONS)
+    (tmp_path / STORES[0]).unlink()
+    with contextlib.closing(sqlite3.connect(tmp_path / STORES[1], isolation_level=None)) as lock:
+        lock.execute("BEGIN IMMEDIATE")
+        run_bench(tmp_path, "results", "repair", *OPTIONS)
+
+
 def test_replaced_store_is_no_member(tmp_path: Path) -> None:
     record_run(tmp_path, "run", *OPTIONS)
     new_options = (*OPTIONS[:2], "--results=x.db")
