@@ -204,6 +204,13 @@ CounterTicks find_centered_counter(const Segment& segment, CounterTicks begin, C
                                                          CounterTicks end_counter,
                                                          GradedPeriod entry) {
   if (last_period_end_ && is_adjacent(*last_period_end_, entry.period.begin)) {
+    // An estimate that steps back must not swallow a short part with a worse grade.
+    if (entry.period.end <= *last_period_end_ && entry.grade > last_grade_) [[unlikely]] {
+      constexpr Duration kMaxKeptDuration = std::chrono::microseconds{1};
+      entry.period.end =
+          std::min(requested_period_.end,
+                   *last_period_end_ + std::min(entry.period.get_duration(), kMaxKeptDuration));
+    }
     entry.period.begin = *last_period_end_;
   }
   if (entry.period.is_empty()) {
@@ -211,6 +218,7 @@ CounterTicks find_centered_counter(const Segment& segment, CounterTicks begin, C
   }
   entry.is_dated_by_system_clock = !dater_.has_estimate();
   last_period_end_ = entry.period.end;
+  last_grade_ = entry.grade;
   recorded_period_ = recorded_period_.value_or(entry.period).extend_over(entry.period);
   if (initial_outage_duration_ && entry.is_dated_by_system_clock) {
     *initial_outage_duration_ +=

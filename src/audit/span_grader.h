@@ -53,6 +53,7 @@ class SpanGrader {
   /// The sum of the times that the system clock has dated, until the first estimate.
   std::optional<Duration> initial_outage_duration_ = Duration::zero();
   std::optional<UnixTime> last_period_end_;
+  Grade last_grade_ = Grade::kProved;
 };
 
 }  // namespace curlew

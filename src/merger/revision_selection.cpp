@@ -16,8 +16,13 @@ std::vector<MergedSource> mark_lost_sources(const SliceManifest& joined,
   for (MergedSource& source : sources) {
     if (!includes_source_events(current, source)) {
       const MergedSource* remainder = current.find_source(source.name);
+      // A quorum need not have events that the host still has. It is then only behind that host.
+      const bool is_behind =
+          remainder != nullptr && remainder->version.index_id == source.version.index_id &&
+          remainder->version.late_change_count < source.version.late_change_count;
       source = remainder != nullptr ? *remainder : MergedSource{source.name, SourceState::kGap};
-      source.coverage = std::min(source.get_state(), SourceState::kGap);
+      source.coverage =
+          std::min(source.get_state(), is_behind ? SourceState::kMissing : SourceState::kGap);
       source.membership.role = SourceRole::kExpected;
     }
   }

@@ -43,6 +43,28 @@ TEST(SpanGraderTest, BoundThatIsWithinTheToleranceOnlyDuringASlewIsNoViolation) 
   }
 }
 
+TEST(SpanGraderTest, ViolationThatIsShorterThanTheEstimatesStepBackIsListed) {
+  const auto make_span = [](CounterTicks begin, CounterTicks end, std::int64_t offset_ns,
+                            std::int64_t bound_ns) {
+    const std::int64_t time_ns = 1'800'000'000'000'000'000 + offset_ns;
+    return ServedSpan{begin, end,
+                      build_segment({.counter = begin},
+                                    {.time_ns = time_ns,
+                                     .earliest_ns = time_ns - bound_ns,
+                                     .latest_ns = time_ns + bound_ns},
+                                    1)};
+  };
+  Auditor auditor({.tolerance = std::chrono::microseconds{900}});
+  auditor.add_block({.counter_identity = {"machine", "boot", "tsc", 1'000'000'000},
+                     .end_counter = 20'000'000,
+                     .spans = {make_span(0, 10'000'000, 0, 800'000),
+                               make_span(10'000'000, 10'200'000, -400'000, 950'000),
+                               make_span(10'200'000, 20'000'000, -400'000, 500'000)}});
+  const AuditReport report = auditor.finish_report().value();
+  ASSERT_EQ(report.violations.size(), 1U);
+  EXPECT_EQ(report.violations.read_elements(0, 1)[0].grade, Grade::kAboveTolerance);
+}
+
 TEST(SpanGraderTest, TimeThatIsProvedWithoutDeclarationsDoesNotDependOnThePeriodsEnd) {
   using namespace std::chrono_literals;
   constexpr UnixTime kStartTime{1'800'000'000s};

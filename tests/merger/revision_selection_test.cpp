@@ -126,6 +126,19 @@ TEST(RevisionSelectionTest, TakesNoRevisionThatHidesTheEventsOfAnotherManifest) 
   }
 }
 
+TEST(RevisionSelectionTest, WaitsForAQuorumThatIsBehindTheHost) {
+  ModelReader reader(kComplete);
+  StoredRevision first = make_counted_revision({2, 2}, {kComplete, kComplete});
+  first.manifest.sources[0].version.late_change_count = 1;
+  ASSERT_TRUE(reader.examine_revisions({first}, true));
+  StoredRevision other = make_counted_revision({1, 3}, {kComplete, kComplete});
+  EXPECT_FALSE(reader.examine_revisions({other}, true));
+  EXPECT_TRUE(reader.is_pending);
+  // The host has lost its disk.
+  other.manifest.sources[0].version.index_id = 7;
+  EXPECT_EQ(list_source_names(reader.examine_revisions({other}, true).value(), kGap), "0");
+}
+
 TEST(RevisionSelectionTest, ReportsFurtherEventsAndAGapOfAReturnedSlice) {
   ModelReader reader(kComplete);
   ASSERT_TRUE(
