@@ -2,6 +2,7 @@
 
 Give every role the same workload, hosts and ports. `sources` and `output` serve until the timeout.
 With --live, the machines' clocks must agree, and --start must leave time to start all roles.
+A backlog with a future start is written in advance, so its times exclude the mergers' handshakes.
 """
 
 import argparse
@@ -9,6 +10,7 @@ import collections
 import concurrent.futures
 import contextlib
 import json
+import math
 import os
 import signal
 import subprocess
@@ -17,21 +19,30 @@ import tempfile
 import time
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
+from merger_monitor import MergerMonitor
 from programs import (
-    Measurement,
     Process,
     build_command,
-    read_cpu_seconds,
     start_process,
     start_program,
+    stop_process,
 )
 from stream_servers import build_server_block, get_client_options, make_certificates, start_nginx
 from targets import format_target
 
 BACKLOG_START = 1_700_000_010
+# A merger starts a slice this long after the first multiple of the step that follows its end.
+START_DELAY_SECONDS = 0.18
+WATERMARK_STEP_SECONDS = 0.5
 Options = argparse.Namespace
+
+
+class Merger(NamedTuple):
+    process: Process
+    monitor: MergerMonitor
+    start_seconds: float  # Unix time of its first possible job.
 
 
 def get_time_ns(options: Options, elapsed_seconds: float) -> int:
@@ -102,29 +113,46 @@ def serve_output(options: Options, index: int) -> contextlib.AbstractContextMana
     return start_nginx(options.data / f"merger{index}-nginx", block, ("127.0.0.1", port), 2)
 
 
-def start_merger(options: Options, index: int) -> Process:
+def list_merger_cores(options: Options, index: int) -> list[int]:
+    """With --pin, the mergers have the first cores, and a slow one uses half of its share."""
+    count = options.threads // 2 if index == options.slow_merger else options.threads
+    return sorted(os.sched_getaffinity(0))[index * options.threads :][:count]
+
+
+def start_merger(options: Options, index: int) -> Merger:
+    metrics_port = options.merger_port + len(options.merger_hosts) + index
     command = build_command(
         *("curlewctl", "stream", "--sources", write_source_list(options, index)),
         *("--output-dir", options.data / f"merger{index}", "--index", index),
         *("--from", get_time_ns(options, 0), "--to", get_time_ns(options, options.duration)),
         *("--slice-length", f"{options.slice_length}s", "--threads", options.threads),
+        *("--metrics-listen", f"127.0.0.1:{metrics_port}"),
         *list_merger_options(options),
         *options.merger_option,
     )
-    return start_process(command)
+    if options.pin:
+        command = ["taskset", "-c", ",".join(map(str, options.merger_cores[index])), *command]
+    process = start_process(command)
+    steps = math.ceil(options.slice_length / WATERMARK_STEP_SECONDS)
+    due_seconds = options.start + steps * WATERMARK_STEP_SECONDS + START_DELAY_SECONDS
+    start_seconds = max(due_seconds, time.time())
+    return Merger(process, MergerMonitor(process.pid, metrics_port), start_seconds)
 
 
-def wait_for_merger(options: Options, merger: Process, start_time: float) -> Measurement:
-    while not (result := os.wait4(merger.pid, os.WNOHANG))[0]:
-        if time.monotonic() > start_time + options.timeout:
-            merger.kill()
+def wait_for_merger(options: Options, merger: Merger) -> dict[str, float]:
+    while not (result := os.wait4(merger.process.pid, os.WNOHANG))[0]:
+        if time.time() > merger.start_seconds + options.timeout:
+            merger.process.kill()
         time.sleep(0.01)
-    merger.returncode = os.waitstatus_to_exitcode(result[1])
-    if merger.returncode != 0:
-        raise RuntimeError(f"the merger exited with code {merger.returncode}")
-    usage = result[2]
-    cpu_seconds = usage.ru_utime + usage.ru_stime
-    return Measurement(time.monotonic() - start_time, cpu_seconds, usage.ru_maxrss / 1024)
+    merger.process.returncode = os.waitstatus_to_exitcode(result[1])
+    if merger.process.returncode != 0:
+        raise RuntimeError(f"the merger exited with code {merger.process.returncode}")
+    return {
+        "exit_s": round(time.time() - merger.start_seconds, 2),
+        "cpu_s": round(result[2].ru_utime + result[2].ru_stime, 2),
+        "memory_mib": result[2].ru_maxrss // 1024,
+        **merger.monitor.summarize_run(merger.start_seconds),
+    }
 
 
 def check_interval(options: Options, from_ns: int, to_ns: int) -> Any:
@@ -152,19 +180,24 @@ def check_interval(options: Options, from_ns: int, to_ns: int) -> Any:
 
 
 def check_stream(options: Options) -> dict[str, float]:
-    """Checks every event. Several readers take the slices in turn."""
-    count = 1 if options.readers == 1 else round(options.duration / options.slice_length)
+    """Checks every event. Several readers, and their machines, take the slices in turn."""
+    is_split = options.readers * options.reader_host_count > 1
+    count = round(options.duration / options.slice_length) if is_split else 1
     times_ns = [
         get_time_ns(options, options.duration * index / count) for index in range(count + 1)
     ]
+    share = slice(options.index, None, options.reader_host_count)
     with concurrent.futures.ThreadPoolExecutor(options.readers) as pool:
-        results = list(pool.map(check_interval, [options] * count, times_ns, times_ns[1:]))
+        results = list(
+            pool.map(check_interval, [options] * count, times_ns[share], times_ns[1:][share])
+        )
     counts: collections.Counter[int] = collections.Counter()
     for result in results:
         counts.update({int(key): value for key, value in result["counts_by_latency_ms"].items()})
     report: dict[str, float] = {"checked_event_count": counts.total()}
     running_count = 0
-    for latency_ms, event_count in sorted(counts.items()) if options.live else []:
+    is_timed = options.live or options.kill_after
+    for latency_ms, event_count in sorted(counts.items()) if is_timed else []:
         running_count += event_count
         for name, fraction in (("p50", 0.5), ("p99", 0.99), ("max", 1)):
             if running_count >= fraction * counts.total():
@@ -182,51 +215,79 @@ def measure_retrieval(options: Options) -> None:
     subprocess.run(command, check=True, timeout=options.timeout)
 
 
+def sleep_until(unix_seconds: float) -> None:
+    time.sleep(max(0, unix_seconds - time.time()))
+
+
+def hide_source(options: Options) -> float:
+    """Makes the first source unreachable for --away-for, and returns the time of its return."""
+    directory = options.data / "hosts0" / str(options.source_port)
+    sleep_until(options.start - 1)
+    hidden_directory = directory.rename(directory.with_name("hidden"))
+    sleep_until(options.start + options.away_for)
+    hidden_directory.rename(directory)
+    return time.time()
+
+
+def print_figures(
+    options: Options, report: dict[str, float], summaries: list[dict[str, float]]
+) -> None:
+    print(*map(json.dumps, [*summaries, report]), sep="\n")
+    if options.live or options.kill_after:
+        cpu_seconds = summaries[0]["cpu_s"] - summaries[0]["start_cpu_s"]
+        share = cpu_seconds / options.duration / options.threads
+        latency = report["latency_p99_s"]
+        target = format_target(latency, "<=", 5 if options.kill_after else 2)
+        print(f"merger 0 used {share:.0%} of its threads; latency p99 {latency} s {target}")
+        return
+    million_count = report["checked_event_count"] / 1e6
+    seconds = max(summary["exit_s"] for summary in summaries)
+    cpu_seconds = sum(summary["cpu_s"] for summary in summaries)
+    job_cpu_seconds = cpu_seconds - sum(summary["start_cpu_s"] for summary in summaries)
+    rate = million_count / cpu_seconds
+    print(f"finished in {seconds} s: {million_count / seconds:.1f} million events a second")
+    print(f"{million_count / job_cpu_seconds:.1f} million a core-second without the start")
+    print(f"{rate:.1f} million events a core-second {format_target(rate, '>=', 40)}")
+
+
 def run_locally(options: Options) -> None:
     indexes = range(len(options.merger_hosts))
     with contextlib.ExitStack() as stack, concurrent.futures.ThreadPoolExecutor(1) as pool:
         options.data = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=options.data)))
         options.certificates = options.data / "certificates"
         make_certificates(options.certificates)
-        for index in indexes:
-            stack.enter_context(serve_output(options, index))
+        servers = [stack.enter_context(serve_output(options, index)) for index in indexes]
         stack.enter_context(serve_sources(options, 0))
-        start_time = time.monotonic()
         mergers = [start_merger(options, index) for index in indexes]
-        idle_seconds = 0.0
-        if options.live:
+        if options.live or options.kill_after:
+            sleep_until(options.start)
             reading = pool.submit(check_stream, options)
-            time.sleep(max(0, options.start - time.time()))
-            idle_seconds = read_cpu_seconds(mergers[0].pid)
+        if options.away_for:
+            return_seconds = hide_source(options)
         if options.kill_after:
-            time.sleep(options.kill_after)
-            victim = mergers.pop()
-            victim.kill()
-            victim.wait()
-        usages = [wait_for_merger(options, merger, start_time) for merger in mergers]
-        report = reading.result() if options.live else check_stream(options)
-    print(json.dumps(report), *usages, sep="\n")
-    if options.live:
-        share = (usages[0].cpu_seconds - idle_seconds) / options.duration / options.threads
-        latency = report["latency_p99_s"]
-        target = format_target(latency, "<=", 10 if options.kill_after else 2)
-        print(f"merger 0 used {share:.0%} of its threads; latency p99 {latency} s {target}")
-    else:
-        rate = report["checked_event_count"] / sum(usage.cpu_seconds for usage in usages) / 1e6
-        print(f"{rate:.1f} million events a core-second {format_target(rate, '>=', 30)}")
+            sleep_until(options.start + options.kill_after)
+            stop_process(mergers.pop().process)
+            os.killpg(servers.pop().pid, signal.SIGKILL)
+        summaries = [wait_for_merger(options, merger) for merger in mergers]
+        report = reading.result() if options.live or options.kill_after else check_stream(options)
+    print_figures(options, report, summaries)
+    if options.away_for:
+        samples = [merger.monitor.find_last_change("revisions_total") for merger in mergers]
+        ratio = (max(sample.unix_seconds for sample in samples) - return_seconds) / options.away_for
+        print(f"revisions took {ratio:.3f} times the absence {format_target(ratio, '<=', 0.1)}")
 
 
 def parse_options() -> Options:
     parser = argparse.ArgumentParser(description=__doc__)
     add = parser.add_argument
     add("role", choices=["local", "certificates", "sources", "output", "merge", "read", "fetch"])
-    add("--index", type=int, default=0, help="of this machine among the source or merger hosts")
+    add("--index", type=int, default=0, help="of this machine among the hosts of its role")
     add("--source-hosts", nargs="+", default=["127.0.0.1"])
     add("--merger-hosts", nargs="+")
     add("--merger-count", type=int, default=1, help="on this machine, without --merger-hosts")
     add("--listen", default="127.0.0.1", help="0.0.0.0 for several machines")
     add("--source-port", type=int, default=11000, help="of each host's first source")
-    add("--merger-port", type=int, default=15001, help="of merger 0; merger 1 has the next")
+    add("--merger-port", type=int, default=15001, help="the first of two for each merger")
     add("--certificates", type=Path, help="directory, which the role `certificates` fills")
     add("--data", type=Path, default=Path(tempfile.gettempdir()), help="directory")
     add("--timeout", type=float, default=500, help="seconds")
@@ -235,28 +296,45 @@ def parse_options() -> Options:
     add("--duration", type=float, default=10, help="seconds that the events span")
     add("--seed", type=int, default=1)
     add("--live", action="store_true", help="write in real time, instead of a backlog")
-    add("--start", type=int, help="Unix seconds of the first live event")
+    add("--start", type=int, help="Unix seconds of the first event")
+    add("--lead", type=int, help="seconds from now until the first event; 25 with --live")
     add("--slice-length", type=float, default=0.5, help="seconds")
     add("--threads", type=int, default=4, help="of a merger")
     add("--merger-option", action="append", default=[], help="passed to curlewctl stream")
     add("--generator-threads", type=int, default=8)
     add("--workers", type=int, default=4, help="of the sources' nginx")
-    add("--readers", type=int, default=1)
-    add("--kill-after", type=float, help="seconds of live load until `local` kills a merger")
+    add("--readers", type=int, default=1, help="on each of their hosts")
+    add("--reader-host-count", type=int, default=1)
+    add("--pin", action="store_true", help="give each merger one core for each thread")
+    add("--slow-merger", type=int, help="index of the merger that --pin gives half as many cores")
+    add("--kill-after", type=float, help="seconds of load until `local` kills a merger")
+    add("--away-for", type=float, help="seconds for which `local` hides a source of a backlog")
     options = parser.parse_args()
     lacks_start = options.live and not options.start
     if options.role != "local" and (lacks_start or not options.certificates):
         parser.error("this role needs --certificates, and --start with --live")
-    options.start = options.start or (int(time.time()) + 25 if options.live else BACKLOG_START)
+    lead = options.lead or (25 if options.live else None)
+    if not (lead or options.start) and (options.kill_after or options.away_for):
+        parser.error("--kill-after and --away-for need a future start: give --lead")
+    options.start = options.start or (int(time.time()) + lead if lead else BACKLOG_START)
     options.merger_hosts = options.merger_hosts or ["127.0.0.1"] * options.merger_count
     options.data.mkdir(parents=True, exist_ok=True)
     return options
+
+
+def reserve_merger_cores(options: Options) -> None:
+    """Keeps this process and its other children off the mergers' cores."""
+    indexes = range(len(options.merger_hosts))
+    options.merger_cores = [list_merger_cores(options, index) for index in indexes]
+    os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[len(indexes) * options.threads :])
 
 
 def main() -> None:
     options = parse_options()
     # The exception ends the child processes.
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
+    if options.pin:
+        reserve_merger_cores(options)
     match options.role:
         case "local":
             run_locally(options)
@@ -268,8 +346,7 @@ def main() -> None:
                 print("ready", flush=True)
                 time.sleep(options.timeout)
         case "merge":
-            usage = wait_for_merger(options, start_merger(options, options.index), time.monotonic())
-            print(json.dumps(usage._asdict()))
+            print(json.dumps(wait_for_merger(options, start_merger(options, options.index))))
         case "read":
             print(json.dumps(check_stream(options)))
         case "fetch":
