@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "merger/absent_files.h"
+#include "merger/slice_builder.h"
 #include "merger/slice_store.h"
 #include "merger/slice_update.h"
 #include "stamp_source/source_set.h"
@@ -27,6 +28,11 @@ class BlockBuffer {
         max_memory_size_(max_memory_size),
         timeout_(timeout),
         max_extension_(max_extension) {}
+
+  BlockBuffer(const BuilderContext& context, const SliceJob& job)
+      : BlockBuffer(*context.source_set, *context.pending_fetch_size, *context.store,
+                    context.max_job_memory_size / 3, context.source_timeout,
+                    Duration{job.max_extension_ns}) {}
 
   /// Sets the results in `blocks`. Call it once. Fails only if the temporary file does.
   [[nodiscard]] Result<> fetch_blocks(std::span<NewBlocks> blocks);

@@ -10,7 +10,6 @@ namespace {
 
 using std::chrono::steady_clock;
 
-constexpr std::size_t kMaxPageCountPerInterval = 16;
 constexpr std::size_t kMaxRenamedFileCount = 64;
 /// Limits the requests of all the callers that wait for one watermark.
 constexpr std::chrono::milliseconds kMinPollInterval{100};
@@ -93,11 +92,8 @@ void SourceClient::decode_listing(const std::shared_ptr<ListingCall>& call) {
   }
   call->unproved_gaps = std::move(*gaps);
   call->index = std::move(*index);
-  call->unread_pages = call->index.find_pages(call->interval, kMaxPageCountPerInterval + 1);
-  if (call->unread_pages.size() > kMaxPageCountPerInterval) {
-    call->callback(make_input_error("the interval exceeds {} pages", kMaxPageCountPerInterval));
-    return;
-  }
+  // The caller's interval limits the number of pages.
+  call->unread_pages = call->index.find_pages(call->interval, SIZE_MAX);
   read_next_page(call);
 }
 

@@ -72,10 +72,11 @@ class PendingResults {
 
   /// Returns std::nullopt for the results that are missing at the deadline.
   std::vector<std::optional<Result<Value>>> take_results(DirectoryReaderPool& pool,
-                                                         ExtensionBudget& budget) {
+                                                         ExtensionBudget& budget,
+                                                         const std::atomic<bool>& is_cancelled) {
     std::unique_lock lock(mutex_);
-    while (unstarted_count_ > 0 ||
-           (!remaining_counts_.empty() && !deadline_.check_expired(steady_clock::now(), budget))) {
+    while (unstarted_count_ > 0 || (!remaining_counts_.empty() && !is_cancelled &&
+                                    !deadline_.check_expired(steady_clock::now(), budget))) {
       condition_.wait_for(lock, kDeadlinePollInterval);
       pool.replace_stalled_thread();
     }
@@ -233,6 +234,13 @@ class ConcurrentSourceSet final : public SourceSet {
         lend_storage(storage, offsets.back())};
   }
 
+  void cancel_calls() override {
+    is_cancelled_ = true;
+    std::ranges::for_each(clients_, &HttpClient::cancel_requests);
+  }
+
+  [[nodiscard]] bool is_cancelled() const override { return is_cancelled_; }
+
   void add_observations(std::size_t source_index, const SourceObservations& observations) override {
     observer_.add_observations(source_index, observations);
   }
@@ -273,7 +281,7 @@ class ConcurrentSourceSet final : public SourceSet {
     }
     std::vector<Result<Value>> results;
     results.reserve(source_indexes.size());
-    for (auto& result : pending->take_results(pool_, extension_budget_)) {
+    for (auto& result : pending->take_results(pool_, extension_budget_, is_cancelled_)) {
       if (!result) {
         sources_[source_indexes[results.size()]].record_timeout();
         result = make_failure("the request timed out");
@@ -283,6 +291,7 @@ class ConcurrentSourceSet final : public SourceSet {
     return results;
   }
 
+  std::atomic<bool> is_cancelled_ = false;
   std::atomic<std::int64_t> free_cache_size_;
   SourceObserver observer_;
   ExtensionBudget extension_budget_;

@@ -18,6 +18,8 @@ struct SourceSetOptions {
   std::size_t thread_count = 1;  ///< For transfers, including their decryption.
   /// For the cached listings of all sources together. Past it, a listing is retrieved again.
   std::size_t max_cache_size = std::size_t{64} << 20;
+  /// For the retrieved ranges of all jobs together.
+  std::size_t max_range_memory_size = std::size_t{1} << 30;
   std::vector<std::string> names;  ///< Of all sources, or else none. See SourceObserver.
   std::int64_t poll_interval_ns = 500'000'000;  ///< How often the mergers list each source.
 };
@@ -72,6 +74,10 @@ class SourceSet {
   [[nodiscard]] virtual FetchedRanges fetch_ranges(std::span<const RangeRequest> requests,
                                                    std::size_t max_size, Deadline deadline,
                                                    std::chrono::nanoseconds max_extension = {}) = 0;
+
+  /// Makes all running and all later calls fail within kDeadlinePollInterval, for a shutdown.
+  virtual void cancel_calls() = 0;
+  [[nodiscard]] virtual bool is_cancelled() const = 0;
 
   /// As in SourceObserver. list_sources() fails for a source that has been rolled back, or whose
   /// location leads to another source.

@@ -71,6 +71,10 @@ class CurlClient final : public HttpClient {
     tasks_.push_back(std::move(task));
   }
 
+  void cancel_requests() override {
+    commands_.post_completion([this] { is_cancelled_ = true; });
+  }
+
  private:
   struct QueuedRequest {
     HttpRequest request;
@@ -174,7 +178,7 @@ class CurlClient final : public HttpClient {
   void expire_requests(SteadyTime now) {
     for (auto next = running_.begin(); next != running_.end();) {
       Slot& slot = *next++;
-      if (is_stopping_ || slot.get_request().has_expired(now)) {
+      if (is_stopping_ || is_cancelled_ || slot.get_request().has_expired(now)) {
         finish_slot(slot, CURLE_OPERATION_TIMEDOUT);
       } else if (idle_duration_ - slot.initial_idle_duration >= kMaxActiveDuration) {
         active_count_ -= std::exchange(slot.is_active, false) ? 1 : 0;
@@ -191,7 +195,7 @@ class CurlClient final : public HttpClient {
 
   void start_queued_requests() {
     for (; active_count_ < max_active_count_ && prepare_next_request(); queued_.pop_front()) {
-      if (queued_.front().request.has_expired(steady_clock::now())) {
+      if (is_cancelled_ || queued_.front().request.has_expired(steady_clock::now())) {
         queued_.front().callback(make_timeout_error());
         continue;
       }
@@ -284,6 +288,7 @@ class CurlClient final : public HttpClient {
   steady_clock::duration idle_duration_{};
   SteadyTime next_check_time_;
   bool is_stopping_ = false;
+  bool is_cancelled_ = false;
   std::jthread thread_;
 };
 

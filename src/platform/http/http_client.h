@@ -27,6 +27,9 @@ struct HttpRequest {
   /// If set, the request continues past `deadline` for as long as this returns true. It runs on the
   /// client's thread.
   std::function<bool()> is_extended;
+  /// If set, it gets the body's size so far after each received part, on the client's thread. For a
+  /// range it is called only with status 206, and those bytes stay valid if the request fails.
+  std::function<void(std::size_t)> report_progress;
 
   [[nodiscard]] bool has_expired(std::chrono::steady_clock::time_point now) const {
     return deadline <= now && !(is_extended && is_extended());
@@ -66,6 +69,9 @@ class HttpClient {
   /// Runs `task` on the client's thread once a request could start without waiting. A deadline that
   /// is set then excludes the time for which the client itself was busy.
   virtual void run_when_ready(std::function<void()> task) = 0;
+
+  /// Fails all unfinished and all later requests, so that their callers can shut down.
+  virtual void cancel_requests() = 0;
 
   /// Returns the responses in the order of `requests`.
   [[nodiscard]] std::vector<Result<HttpResponse>> run_requests(std::vector<HttpRequest> requests);

@@ -115,12 +115,18 @@ bool HttpTransfer::append_body(std::string_view data) {
     }
     std::memcpy(destination.data(), data.data(), data.size());
     range_size_ += data.size();
+    if (request_.report_progress) {
+      request_.report_progress(range_size_);
+    }
     return true;
   }
   if (data.size() > request_.max_body_size - body_.size()) {
     return false;
   }
   body_ += data;
+  if (request_.report_progress && request_.range_destination.empty()) {
+    request_.report_progress(body_.size());
+  }
   return true;
 }
 
@@ -149,6 +155,7 @@ Result<HttpResponse> HttpTransfer::make_response(CURLcode code) {
 
 void HttpTransfer::finish_request(CURLcode code) {
   request_.is_extended = nullptr;
+  request_.report_progress = nullptr;
   std::exchange(callback_, {})(make_response(code));
 }
 
