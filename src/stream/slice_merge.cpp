@@ -141,8 +141,14 @@ Result<SliceResult> merge_slice(const SliceRequest& request, const ByteWriteFunc
                             request.from_ns);
   }
   CURLEW_ASSIGN_OR_RETURN(const auto files, list_slice_files(request));
+  const ByteWriteFunction write_and_count = [&](stamp_format::Bytes bytes) {
+    if (request.progress_count != nullptr) {
+      *request.progress_count += bytes.size();
+    }
+    return write_bytes(bytes);
+  };
   return tbb::task_arena(std::max(request.thread_count, 1)).execute([&] {
-    return merge_slice_files(request, files, write_bytes);
+    return merge_slice_files(request, files, write_and_count);
   });
 }
 

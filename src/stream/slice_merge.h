@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+
 #include "stamp_format/block_search.h"
 #include "stream/slice_reader.h"
 
@@ -53,6 +55,8 @@ struct SliceRequest {
   /// For decoded events. The result does not depend on it. Each busy input also holds one block.
   /// Events that wait for late ones move to TMPDIR.
   std::size_t buffer_byte_count = std::size_t{64} << 20;
+  /// If set, the merge adds to it the bytes that it writes, at least once for each 2^20 events.
+  std::atomic<std::uint64_t>* progress_count = nullptr;
 };
 
 struct SliceInputResult {
