@@ -73,6 +73,11 @@ class PollScheduler {
     follow_up_due_ = now;
   }
 
+  /// Returns whether schedule_follow_up() has made a request to the server due.
+  [[nodiscard]] bool is_follow_up_due(std::size_t server_index) const {
+    return ((follow_up_mask_ >> server_index) & 1U) != 0;
+  }
+
   /// Call for each exchange that excludes the served time. After a freeze or a counter jump, only
   /// the other servers can confirm that, so each gets a poll at `now`. A server causes such a round
   /// only after kLiarWindow without a disagreement, and there is at most one in a poll interval.
