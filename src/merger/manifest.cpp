@@ -147,6 +147,12 @@ void MergedSource::add_unfinished_file(const std::string& file_name) {
   }
 }
 
+std::vector<SliceData> SliceManifest::list_data_files() const {
+  std::vector<SliceData> files = lower_layers;
+  files.push_back(data);
+  return files;
+}
+
 const MergedSource* SliceManifest::find_source(std::string_view name) const {
   const auto source = std::ranges::lower_bound(sources, name, std::less{}, &MergedSource::name);
   return source != sources.end() && source->name == name ? &*source : nullptr;

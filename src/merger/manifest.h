@@ -101,23 +101,30 @@ struct MergedSource {
   bool operator==(const MergedSource&) const = default;
 };
 
-/// Identifies an immutable file of events.
+/// Identifies an immutable file of events, which is one layer of a revision.
 struct SliceData {
   std::uint64_t id = 0;  ///< Random. It is part of the file's name.
   std::uint64_t size = 0;
   std::uint32_t checksum = 0;
-  SliceTotals totals;
+  SliceTotals totals;  ///< Of this layer combined with those below it.
 
   bool operator==(const SliceData&) const = default;
 };
+
+/// A revision has at most this many layers, including the top one.
+inline constexpr std::size_t kMaxLayerCount = 8;
 
 /// Describes one revision of one slice.
 struct SliceManifest {
   StreamInterval interval;
   std::uint64_t revision = 0;  ///< From 1. It exceeds that of each revision that this one replaced.
-  SliceData data;
+  SliceData data;  ///< The top layer. Its `id` and `totals` are those of the whole revision.
   std::vector<MergedSource> sources;  ///< Sorted by name.
+  /// The files of earlier revisions that have the other events, oldest first.
+  std::vector<SliceData> lower_layers;
 
+  /// Returns `lower_layers`, and then `data`.
+  [[nodiscard]] std::vector<SliceData> list_data_files() const;
   [[nodiscard]] const MergedSource* find_source(std::string_view name) const;
   /// Returns the lowest state of any source.
   [[nodiscard]] SourceState get_state() const;

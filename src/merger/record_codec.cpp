@@ -64,12 +64,18 @@ void visit_fields(MaybeConst<MergedSource> auto& source, auto& visitor) {
   }
 }
 
-void visit_fields(MaybeConst<SliceManifest> auto& manifest, auto& visitor) {
-  auto& totals = manifest.data.totals;
-  visitor(manifest.interval, manifest.revision, manifest.data.id, manifest.data.size,
-          manifest.data.checksum, totals.event_count, totals.uncertain_count,
+void visit_fields(MaybeConst<SliceData> auto& data, auto& visitor) {
+  auto& totals = data.totals;
+  visitor(data.id, data.size, data.checksum, totals.event_count, totals.uncertain_count,
           totals.unsynchronized_count, totals.estimated_count, totals.max_earliest_distance_ns,
-          totals.max_latest_distance_ns, manifest.sources);
+          totals.max_latest_distance_ns);
+}
+
+void visit_fields(MaybeConst<SliceManifest> auto& manifest, auto& visitor) {
+  visitor(manifest.interval, manifest.revision, manifest.data, manifest.sources);
+  if constexpr (!kIsVersion1<decltype(visitor)>) {
+    visitor(manifest.lower_layers);
+  }
 }
 
 void visit_fields(MaybeConst<SliceChange> auto& change, auto& visitor) {
@@ -162,7 +168,8 @@ bool is_valid_file(const MergedFile& file) {
 }
 
 bool is_valid(const SliceManifest& manifest) {
-  return is_strictly_sorted(manifest.sources, &MergedSource::name) &&
+  return manifest.lower_layers.size() < kMaxLayerCount &&
+         is_strictly_sorted(manifest.sources, &MergedSource::name) &&
          std::ranges::all_of(manifest.sources, [](const MergedSource& source) {
            return is_strictly_sorted(source.files, &MergedFile::id) &&
                   is_strictly_sorted(source.unfinished_file_names, std::identity{}) &&

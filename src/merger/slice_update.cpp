@@ -92,6 +92,7 @@ class SliceUpdate {
       return false;
     }
     manifest_.data = merged ? merged->data : bases_.front().manifest->data;
+    manifest_.lower_layers = merged ? merged->lower_layers : bases_.front().manifest->lower_layers;
     record_blocks(merged);
     for (std::size_t position = 0; position < listings_.size(); ++position) {
       if (listings_[position]) {
@@ -105,6 +106,11 @@ class SliceUpdate {
     }
     outcome.sources = std::move(outcomes_);
     outcome.was_merged = merged.has_value();
+    if (merged) {
+      const std::vector<SliceData>& kept = merged->lower_layers;
+      outcome.merged_event_count =
+          merged->data.totals.event_count - (kept.empty() ? 0 : kept.back().totals.event_count);
+    }
     if (needs_storing()) {
       CURLEW_RETURN_IF_ERROR(io_.store_revision(manifest_));
       outcome.stored_manifest = std::move(manifest_);

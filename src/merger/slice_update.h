@@ -54,6 +54,7 @@ struct SourceOutcome {
 struct SliceOutcome {
   std::optional<SliceManifest> stored_manifest;  ///< If the job has stored a revision.
   bool was_merged = false;                       ///< The stored revision is not a copy.
+  std::uint64_t merged_event_count = 0;          ///< In the layer that the job has written.
   bool needs_retry = false;                      ///< A peer's revision could not be read.
   bool has_new_gap = false;  ///< A source has a gap that no earlier revision had.
   /// The slice waits for a source that this merger's sources file lacks.
@@ -109,6 +110,7 @@ struct MergeBase {
 struct MergedData {
   SliceData data;
   std::vector<std::pair<SourceFileKey, std::uint64_t>> event_counts;  ///< Those above 0.
+  std::vector<SliceData> lower_layers;  ///< Those of the base that the revision keeps.
 };
 
 /// The I/O of one job. An error, other than a source's, means that the local disk has failed.

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "common/checksum.h"
-#include "stream/slice_format.h"
 
 namespace curlew {
 namespace {
@@ -48,39 +47,23 @@ CURLEW_SIMD_CLONES std::optional<std::uint64_t> assemble_chunk(
   return status_bits;
 }
 
-}  // namespace
-
-struct SliceReader::State {
+struct OpenSliceFile : SliceReader::Metadata {
   /// Reads `size` bytes at `offset` into `bytes`.
   Result<> load_part(std::uint64_t offset, std::size_t size, std::uint32_t checksum,
-                     std::string_view part);
+                     std::string_view part, Bytes& bytes) const;
   Result<> load_directory(std::uint64_t file_size);
-  Result<> load_next_segment();
-  /// `events` has the size of the next chunk. Returns false if that is malformed.
-  bool decode_chunk(std::span<StampedEvent> events, bool& has_unsynchronized_events);
   [[nodiscard]] tl::unexpected<Error> make_content_error(std::uint64_t offset,
                                                          std::string_view part) const {
     return make_input_error("{}: byte {}: the {} has invalid contents", name, offset, part);
   }
 
-  slice_format::ChunkColumns columns;
   std::string name;
   RangeReadFunction read_range;
-  SliceDirectory directory;
-  std::vector<slice_format::Segment> segments;
   std::vector<std::uint64_t> segment_offsets;
-  std::int64_t min_time_ns = std::numeric_limits<std::int64_t>::min();
-  std::size_t next_segment_index = 0;
-  // Of the current segment.
-  Bytes bytes;
-  ByteReader reader{{}};
-  std::size_t unread_count = 0;
-  std::int64_t time_ns = 0;
-  std::vector<slice_format::FileState> files;
 };
 
-Result<> SliceReader::State::load_part(std::uint64_t offset, std::size_t size,
-                                       std::uint32_t checksum, std::string_view part) {
+Result<> OpenSliceFile::load_part(std::uint64_t offset, std::size_t size, std::uint32_t checksum,
+                                  std::string_view part, Bytes& bytes) const {
   bytes.resize(size);
   CURLEW_RETURN_IF_ERROR(read_range(offset, as_writable_bytes(std::span(bytes))));
   if (compute_crc32(bytes) != checksum) {
@@ -89,7 +72,7 @@ Result<> SliceReader::State::load_part(std::uint64_t offset, std::size_t size,
   return {};
 }
 
-Result<> SliceReader::State::load_directory(std::uint64_t file_size) {
+Result<> OpenSliceFile::load_directory(std::uint64_t file_size) {
   slice_format::Header header;
   slice_format::Trailer trailer;
   if (file_size < sizeof header + sizeof trailer) {
@@ -110,8 +93,9 @@ Result<> SliceReader::State::load_directory(std::uint64_t file_size) {
     return make_content_error(trailer_offset, "trailer");
   }
   const std::uint64_t directory_offset = trailer_offset - trailer.directory_size;
-  CURLEW_RETURN_IF_ERROR(
-      load_part(directory_offset, trailer.directory_size, trailer.directory_checksum, "directory"));
+  Bytes bytes;
+  CURLEW_RETURN_IF_ERROR(load_part(directory_offset, trailer.directory_size,
+                                   trailer.directory_checksum, "directory", bytes));
   const bool is_valid = decode_directory(bytes, directory, segments);
   std::uint64_t offset = sizeof header;
   for (const slice_format::Segment& segment : segments) {
@@ -123,40 +107,76 @@ Result<> SliceReader::State::load_directory(std::uint64_t file_size) {
   return {};
 }
 
-Result<> SliceReader::State::load_next_segment() {
-  const slice_format::Segment& segment = segments[next_segment_index];
-  CURLEW_RETURN_IF_ERROR(
-      load_part(segment_offsets[next_segment_index], segment.size, segment.checksum, "segment"));
-  ++next_segment_index;
-  reader = ByteReader(bytes);
-  unread_count = segment.event_count;
-  time_ns = segment.first_time_ns;
-  files.assign(directory.files.size(), {});
-  return {};
-}
+class SliceFileDecoder final : public SliceReader::Decoder {
+ public:
+  explicit SliceFileDecoder(std::shared_ptr<const OpenSliceFile> file) : file_(std::move(file)) {}
 
-bool SliceReader::State::decode_chunk(std::span<StampedEvent> events,
-                                      bool& has_unsynchronized_events) {
-  using namespace slice_format;
-  for (ColumnValues& column : columns) {
-    read_packed_column(reader, events.size(), column);
+  [[nodiscard]] std::unique_ptr<Decoder> clone_decoder() const override {
+    return std::make_unique<SliceFileDecoder>(file_);
   }
-  if (reader.has_failed()) {
+  void seek_time(std::int64_t time_ns) override;
+  Result<bool> read_batch(EventBatch& batch) override;
+
+ private:
+  /// Returns false at the end.
+  Result<bool> load_next_segment();
+  /// `events` has the size of the next chunk. Returns false if that is malformed.
+  bool decode_chunk(std::span<StampedEvent> events, bool& has_unsynchronized_events);
+
+  slice_format::ChunkColumns columns_;
+  std::shared_ptr<const OpenSliceFile> file_;
+  std::int64_t min_time_ns_ = std::numeric_limits<std::int64_t>::min();
+  std::size_t next_segment_index_ = 0;
+  // Of the current segment.
+  Bytes bytes_;
+  ByteReader reader_{{}};
+  std::size_t unread_count_ = 0;
+  std::int64_t time_ns_ = 0;
+  std::vector<slice_format::FileState> files_;
+};
+
+Result<bool> SliceFileDecoder::load_next_segment() {
+  while (next_segment_index_ < is_segment_skipped.size() &&
+         is_segment_skipped[next_segment_index_]) {
+    ++next_segment_index_;
+  }
+  if (next_segment_index_ >= file_->segments.size()) {
     return false;
   }
-  const std::int64_t last_time_ns = segments[next_segment_index - 1].last_time_ns;
-  std::uint64_t remaining_ns = get_distance_ns(time_ns, last_time_ns);
-  for (const std::uint64_t gap_ns : std::span(columns[kTime].values).first(events.size())) {
+  const slice_format::Segment& segment = file_->segments[next_segment_index_];
+  CURLEW_RETURN_IF_ERROR(file_->load_part(file_->segment_offsets[next_segment_index_], segment.size,
+                                          segment.checksum, "segment", bytes_));
+  ++next_segment_index_;
+  reader_ = ByteReader(bytes_);
+  unread_count_ = segment.event_count;
+  time_ns_ = segment.first_time_ns;
+  files_.assign(file_->directory.files.size(), {});
+  return true;
+}
+
+bool SliceFileDecoder::decode_chunk(std::span<StampedEvent> events,
+                                    bool& has_unsynchronized_events) {
+  using namespace slice_format;
+  for (ColumnValues& column : columns_) {
+    read_packed_column(reader_, events.size(), column);
+  }
+  if (reader_.has_failed()) {
+    return false;
+  }
+  const std::int64_t last_time_ns = file_->segments[next_segment_index_ - 1].last_time_ns;
+  std::uint64_t remaining_ns = get_distance_ns(time_ns_, last_time_ns);
+  for (const std::uint64_t gap_ns : std::span(columns_[kTime].values).first(events.size())) {
     if (__builtin_sub_overflow(remaining_ns, gap_ns, &remaining_ns)) {
       return false;
     }
   }
-  const std::optional<std::uint64_t> status_bits = assemble_chunk(columns, files, time_ns, events);
+  const std::optional<std::uint64_t> status_bits =
+      assemble_chunk(columns_, files_, time_ns_, events);
   if (!status_bits) {
     return false;
   }
   for (std::size_t index = 0; *status_bits > kCertainStatus && index < events.size(); ++index) {
-    if (const std::uint64_t status = columns[kStatus].values[index];
+    if (const std::uint64_t status = columns_[kStatus].values[index];
         status >= kFirstUnsynchronizedStatus) {
       if (status - kFirstUnsynchronizedStatus >= kEstimateKindNames.size()) {
         return false;
@@ -166,65 +186,56 @@ bool SliceReader::State::decode_chunk(std::span<StampedEvent> events,
       events[index].estimate_kind = static_cast<EstimateKind>(status - kFirstUnsynchronizedStatus);
     }
   }
-  time_ns = static_cast<std::int64_t>(last_time_ns - remaining_ns);
-  unread_count -= events.size();
-  return unread_count > 0 || (remaining_ns == 0 && reader.get_remaining_size() == 0);
+  time_ns_ = static_cast<std::int64_t>(last_time_ns - remaining_ns);
+  unread_count_ -= events.size();
+  return unread_count_ > 0 || (remaining_ns == 0 && reader_.get_remaining_size() == 0);
 }
 
-SliceReader::SliceReader(std::unique_ptr<State> state) : state_(std::move(state)) {}
-SliceReader::SliceReader(SliceReader&&) noexcept = default;
-SliceReader& SliceReader::operator=(SliceReader&&) noexcept = default;
-SliceReader::~SliceReader() = default;
-
-Result<SliceReader> SliceReader::open_slice(std::string name, std::uint64_t file_size,
-                                            RangeReadFunction read_range) {
-  auto state = std::make_unique<State>();
-  state->name = std::move(name);
-  state->read_range = std::move(read_range);
-  CURLEW_RETURN_IF_ERROR(state->load_directory(file_size));
-  return SliceReader(std::move(state));
-}
-
-const SliceDirectory& SliceReader::get_directory() const { return state_->directory; }
-
-void SliceReader::seek_time(std::int64_t time_ns) {
-  const auto& segments = state_->segments;
-  state_->min_time_ns = time_ns;
-  state_->unread_count = 0;
-  state_->next_segment_index =
+void SliceFileDecoder::seek_time(std::int64_t time_ns) {
+  const auto& segments = file_->segments;
+  min_time_ns_ = time_ns;
+  unread_count_ = 0;
+  next_segment_index_ =
       std::ranges::lower_bound(segments, time_ns, {}, &slice_format::Segment::last_time_ns) -
       segments.begin();
 }
 
-Result<bool> SliceReader::read_batch(EventBatch& batch) {
+Result<bool> SliceFileDecoder::read_batch(EventBatch& batch) {
   constexpr std::size_t kBatchEventCount = 4 * slice_format::kChunkEventCount;
-  State& state = *state_;
   auto& events = batch.events;
   batch.text.clear();
   batch.may_have_unsynchronized_events = false;
   do {
-    if (state.unread_count == 0) {
+    if (unread_count_ == 0) {
       events.clear();
-      if (state.next_segment_index == state.segments.size()) {
-        return false;
+      if (Result<bool> has_segment = load_next_segment(); has_segment != true) {
+        return has_segment;
       }
-      CURLEW_RETURN_IF_ERROR(state.load_next_segment());
     }
-    events.resize(std::min(state.unread_count, kBatchEventCount));
+    events.resize(std::min(unread_count_, kBatchEventCount));
     for (std::span rest(events); !rest.empty();) {
       const auto chunk = rest.first(std::min(rest.size(), slice_format::kChunkEventCount));
-      if (!state.decode_chunk(chunk, batch.may_have_unsynchronized_events)) {
+      if (!decode_chunk(chunk, batch.may_have_unsynchronized_events)) {
         events.clear();
-        state.unread_count = 0;  // A further call repeats the segment, and so the error.
-        return state.make_content_error(state.segment_offsets[--state.next_segment_index],
-                                        "segment");
+        unread_count_ = 0;  // A further call repeats the segment, and so the error.
+        return file_->make_content_error(file_->segment_offsets[--next_segment_index_], "segment");
       }
       rest = rest.subspan(chunk.size());
     }
-    events.erase(events.begin(),
-                 std::ranges::lower_bound(events, state.min_time_ns, {}, kGetTimeNs));
+    events.erase(events.begin(), std::ranges::lower_bound(events, min_time_ns_, {}, kGetTimeNs));
   } while (events.empty());
   return true;
+}
+
+}  // namespace
+
+Result<SliceReader> SliceReader::open_slice(std::string name, std::uint64_t file_size,
+                                            RangeReadFunction read_range) {
+  const auto file = std::make_shared<OpenSliceFile>();
+  file->name = std::move(name);
+  file->read_range = std::move(read_range);
+  CURLEW_RETURN_IF_ERROR(file->load_directory(file_size));
+  return SliceReader(file, std::make_unique<SliceFileDecoder>(file));
 }
 
 }  // namespace curlew

@@ -2,66 +2,13 @@
 
 #include <algorithm>
 
+#include "stream/event_interleaver.h"
+
 namespace curlew {
 namespace {
 
 constexpr std::size_t kMovedBatchEventCount = 256;
-constexpr std::size_t kRevisedBatchEventCount = 4096;
-
 constexpr std::uint32_t kExcludedIndex = UINT32_MAX;
-
-/// Moves events from the fronts of `streams` to `output`, until one of them is exhausted. Equal
-/// keys keep the order of `streams`. Empty ones have ended.
-void interleave_events(std::span<std::span<const StampedEvent>> streams, EventBatch& output) {
-  using Key = std::tuple<std::int64_t, std::uint32_t, std::size_t>;
-  while (true) {
-    Key first{TimeSlice::kMaxNs, kExcludedIndex, streams.size()};
-    Key second = first;
-    for (std::size_t index = 0; index < streams.size(); ++index) {
-      if (!streams[index].empty()) {
-        const Key key{streams[index][0].get_time_ns(), streams[index][0].source_index, index};
-        second = std::min(second, std::max(first, key));
-        first = std::min(first, key);
-      }
-    }
-    const std::size_t index = std::get<2>(first);
-    if (index == streams.size()) {
-      return;
-    }
-    std::span<const StampedEvent>& events = streams[index];
-    const auto end = std::ranges::find_if(events, [&](const StampedEvent& event) {
-      return Key{event.get_time_ns(), event.source_index, index} > second;
-    });
-    output.events.insert(output.events.end(), events.begin(), end);
-    events = {end, events.end()};
-    if (events.empty()) {
-      return;
-    }
-  }
-}
-
-/// Adds `batch`, which may be empty, and writes the batches whose flags are final.
-Result<> mark_and_write(EventBatch batch, std::optional<std::uint64_t> lookahead_ns,
-                        OverlapMarker& marker, SliceWriter& writer) {
-  std::vector<OverlapMarker::MarkedBatch> batches;
-  if (!batch.events.empty()) {
-    batches.push_back(marker.mark_batch(std::move(batch)));
-  }
-  CURLEW_RETURN_IF_ERROR(marker.add_batches(std::move(batches)));
-  while (true) {
-    CURLEW_ASSIGN_OR_RETURN(const auto released, marker.release_batch(lookahead_ns));
-    if (!released) {
-      return {};
-    }
-    CURLEW_RETURN_IF_ERROR(writer.write_events(released->events));
-  }
-}
-
-void add_late_outside_ends(const StampMerger& merger, OverlapMarker& marker) {
-  for (std::uint32_t index = 0; const MergeSource& source : merger.get_sources()) {
-    marker.add_outside_ends(source.get_outside_ends(), index++);
-  }
-}
 
 }  // namespace
 
@@ -158,50 +105,37 @@ Result<std::span<const StampedEvent>> SliceRevision::PreviousEvents::read_remain
 }
 
 Result<> SliceRevision::write_events(StampMerger& merger, SliceWriter& writer) {
-  OverlapMarker marker(merger.list_source_orders(), buffer_byte_count_);
   std::uint64_t lookahead_ns = 0;
   for (const PreviousEvents& previous : previous_) {
     lookahead_ns =
         std::max(lookahead_ns, previous.reader->get_directory().totals.max_earliest_distance_ns);
   }
+  for (const MergeSource& source : merger.get_sources()) {
+    lookahead_ns = std::max(lookahead_ns, source.get_reader().get_declared_bound_ns());
+  }
+  EventInterleaver interleaver(merger.list_source_orders(), lookahead_ns, buffer_byte_count_);
   for (std::uint32_t index = 0; index < files_.size(); ++index) {
-    lookahead_ns =
-        std::max(lookahead_ns, merger.get_sources()[index].get_reader().get_declared_bound_ns());
-    OutsideEnds ends;
-    if (const auto latest_ns = files_[index].entry.latest_before_ns) {
-      ends.latest_before.add_end(*latest_ns, 0);
-    }
-    if (const auto earliest_ns = files_[index].entry.earliest_after_ns) {
-      ends.earliest_after.add_end(*earliest_ns, 0);
-    }
-    marker.add_outside_ends(ends, index);
+    interleaver.add_file_ends(files_[index].entry, index);
   }
-  // The late events are the last stream.
-  std::vector<std::span<const StampedEvent>> streams(previous_.size() + 1);
-  CURLEW_ASSIGN_OR_RETURN(auto late_batch, merger.read_batch());
-  add_late_outside_ends(merger, marker);  // Those before the slice are known by now.
-  while (true) {
-    for (std::size_t index = 0; index < previous_.size(); ++index) {
-      if (streams[index].empty()) {
-        CURLEW_ASSIGN_OR_RETURN(streams[index], previous_[index].read_remaining_events());
-      }
-    }
-    if (streams.back().empty() && late_batch) {
-      streams.back() = late_batch->events;
-    }
-    EventBatch batch;
-    batch.events.reserve(kRevisedBatchEventCount);
-    interleave_events(streams, batch);
-    if (batch.events.empty()) {
-      break;
-    }
-    CURLEW_RETURN_IF_ERROR(mark_and_write(std::move(batch), lookahead_ns, marker, writer));
-    if (streams.back().empty() && late_batch) {
-      CURLEW_ASSIGN_OR_RETURN(late_batch, merger.read_batch());
-    }
+  for (PreviousEvents& previous : previous_) {
+    interleaver.add_stream([&previous] { return previous.read_remaining_events(); });
   }
-  add_late_outside_ends(merger, marker);
-  return mark_and_write({}, std::nullopt, marker, writer);
+  std::optional<EventBatch> late_batch;
+  interleaver.add_stream([&]() -> Result<std::span<const StampedEvent>> {
+    const bool is_first = !late_batch;
+    CURLEW_ASSIGN_OR_RETURN(late_batch, merger.read_batch());
+    // The ends before the slice are known with the first batch, and those after it at the end.
+    for (std::uint32_t index = 0; (is_first || !late_batch) && index < files_.size(); ++index) {
+      interleaver.add_outside_ends(merger.get_sources()[index].get_outside_ends(), index);
+    }
+    return late_batch ? std::span(late_batch->events) : std::span<StampedEvent>{};
+  });
+  EventBatch batch;
+  for (bool has_more = true; has_more;) {
+    CURLEW_ASSIGN_OR_RETURN(has_more, interleaver.read_batch(batch));
+    CURLEW_RETURN_IF_ERROR(writer.write_events(batch.events));
+  }
+  return {};
 }
 
 }  // namespace curlew

@@ -1,0 +1,19 @@
+#pragma once
+
+#include "stream/slice_reader.h"
+
+// A revision is a list of slice files, its layers. Each has later blocks of the stamp files than
+// those below it, and is marked as if it were alone.
+//
+// Invariant: the combined layers have the events, the order and the flags of one slice file with
+// all their blocks. add_layer() establishes it.
+
+namespace curlew {
+
+/// Returns one reader of the events of `layers`, which are oldest first and not empty. With more
+/// than one, the `uncertain_count` of its directory omits the conflicts between layers.
+[[nodiscard]] Result<SliceReader> combine_layers(std::vector<SliceReader> layers);
+
+[[nodiscard]] std::vector<SliceReader> clone_readers(std::span<const SliceReader> readers);
+
+}  // namespace curlew
