@@ -43,6 +43,9 @@ class ThreadedMerger final : public MergerService {
       const std::scoped_lock lock(mutex_);
       is_stopping_ = true;
     }
+    if (source_set_) {
+      source_set_->cancel_calls();
+    }
     job_condition_.notify_all();
     timer_condition_.notify_all();
     threads_.clear();
@@ -127,6 +130,7 @@ class ThreadedMerger final : public MergerService {
     }
     buffer_memory_size_ = options_.max_memory_size - connection_size;
     set_options.max_cache_size = buffer_memory_size_ / 8;
+    set_options.max_range_memory_size = buffer_memory_size_ / 8 * 5;
     CURLEW_ASSIGN_OR_RETURN(source_set_, SourceSet::create(locations, set_options));
     observations_.emplace(options_.sources, *source_set_, store_);
     return {};
@@ -321,6 +325,9 @@ class ThreadedMerger final : public MergerService {
 
   void observe_listings(std::span<const std::size_t> indexes,
                         std::span<const Result<SourceListing>> listings) {
+    if (source_set_->is_cancelled()) {
+      return;
+    }
     const std::scoped_lock lock(mutex_);
     for (std::size_t position = 0; position < indexes.size(); ++position) {
       const Result<SourceListing>& listing = listings[position];

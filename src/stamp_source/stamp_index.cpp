@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "common/text.h"
+#include "stamp_source/change_log.h"
 
 namespace curlew {
 namespace {
@@ -110,8 +111,9 @@ void StampIndex::add_gap(const StreamInterval& interval) {
 void StampIndex::add_late_change(const StreamInterval& interval) {
   late_changes.push_back({++version.late_change_count, interval});
   if (late_changes.size() > kMaxLateChangeCount) {
-    late_changes[1].interval = unite_intervals(late_changes[0].interval, late_changes[1].interval);
-    late_changes.erase(late_changes.begin());
+    compact_change_log(late_changes, [](LateChange& change) {
+      return std::tie(change.interval.begin_ns, change.interval.end_ns);
+    });
   }
 }
 

@@ -101,7 +101,7 @@ struct StampIndex {
   std::int64_t start_ns = stamp_format::kNoTimeNs;
   std::vector<HostBoot> boots;  ///< The latest ones, in order.
 
-  // These keep their lists sorted and short, by uniting the oldest elements.
+  // These keep their lists sorted and short, by uniting elements.
   void add_gap(const StreamInterval& interval);
   void add_late_change(const StreamInterval& interval);
   /// Extends a loss of the same file whose bytes, or without bytes whose times, touch the new one.
