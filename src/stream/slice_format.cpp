@@ -38,7 +38,7 @@ SliceSource read_file_entry(ByteReader& reader) {
   return file;
 }
 
-void read_segments(ByteReader& reader, const SliceDirectory& directory,
+void read_segments(ByteReader& reader, std::uint64_t version, const SliceDirectory& directory,
                    std::vector<Segment>& segments) {
   std::int64_t previous_ns = directory.from_ns;
   std::uint64_t event_count = 0;
@@ -47,7 +47,8 @@ void read_segments(ByteReader& reader, const SliceDirectory& directory,
     const Segment& segment = segments.emplace_back(
         Segment{reader.read_number<std::int64_t>(), reader.read_number<std::int64_t>(),
                 reader.read_number<std::uint32_t>(), reader.read_number<std::uint32_t>(),
-                reader.read_number<std::uint32_t>()});
+                reader.read_number<std::uint32_t>(),
+                version == 1 ? kUnknownGapNs : reader.read_number<std::uint32_t>()});
     reader.require_valid(
         previous_ns <= segment.first_time_ns && segment.first_time_ns <= segment.last_time_ns &&
         segment.last_time_ns < directory.to_ns && segment.event_count > 0 &&
@@ -85,6 +86,7 @@ Result<Bytes> encode_directory(const SliceDirectory& directory, std::span<const 
     writer.write_number(segment.event_count);
     writer.write_number(segment.size);
     writer.write_number(segment.checksum);
+    writer.write_number(segment.max_gap_ns);
   }
   if (bytes.size() > kMaxDirectorySize) {
     return make_input_error("a slice's directory must have at most {} bytes, got {}",
@@ -99,7 +101,8 @@ Result<Bytes> encode_directory(const SliceDirectory& directory, std::span<const 
   return frame;
 }
 
-bool decode_directory(ByteView bytes, SliceDirectory& directory, std::vector<Segment>& segments) {
+bool decode_directory(ByteView bytes, std::uint64_t version, SliceDirectory& directory,
+                      std::vector<Segment>& segments) {
   const auto size = ZSTD_getFrameContentSize(bytes.data(), bytes.size());
   if (size > kMaxDirectorySize) {  // Also true of Zstandard's error values.
     return false;
@@ -120,7 +123,7 @@ bool decode_directory(ByteView bytes, SliceDirectory& directory, std::vector<Seg
     directory.files.push_back(read_file_entry(reader));
   }
   reader.require_valid(std::ranges::is_sorted(directory.files, {}, get_file_order<SliceSource>));
-  read_segments(reader, directory, segments);
+  read_segments(reader, version, directory, segments);
   return !reader.has_failed() && reader.get_remaining_size() == 0;
 }
 

@@ -11,12 +11,13 @@
 
 namespace curlew::slice_format {
 
-inline constexpr std::uint32_t kVersion = 1;
+inline constexpr std::uint32_t kVersion = 2;
 inline constexpr std::size_t kChunkEventCount = ColumnValues::kMaxCount;
 inline constexpr std::size_t kMaxSegmentEventCount = std::size_t{1} << 20;
 /// Six columns in which every value is an exception, and their padding.
 inline constexpr std::size_t kMaxSegmentSize = 64 * kMaxSegmentEventCount;
 inline constexpr std::size_t kMaxDirectorySize = std::size_t{256} << 20;
+inline constexpr std::uint32_t kUnknownGapNs = UINT32_MAX;
 
 struct Header {
   std::array<char, 8> magic{'\x89', 'C', 'U', 'R', 'L', 'E', 'W', 'M'};
@@ -35,6 +36,9 @@ struct Segment {
   std::uint32_t event_count = 0;
   std::uint32_t size = 0;
   std::uint32_t checksum = 0;
+  /// Unless it is kUnknownGapNs, all events are uncertain, and every interval of this length
+  /// between the two times has synchronized events of two clocks.
+  std::uint32_t max_gap_ns = kUnknownGapNs;
 };
 
 /// The columns of one chunk, in their stored order.
@@ -66,7 +70,7 @@ struct alignas(sizeof(Lanes)) FileState {
 [[nodiscard]] Result<Bytes> encode_directory(const SliceDirectory& directory,
                                              std::span<const Segment> segments);
 /// Returns false if `bytes` are malformed or inconsistent.
-[[nodiscard]] bool decode_directory(ByteView bytes, SliceDirectory& directory,
-                                    std::vector<Segment>& segments);
+[[nodiscard]] bool decode_directory(ByteView bytes, std::uint64_t version,
+                                    SliceDirectory& directory, std::vector<Segment>& segments);
 
 }  // namespace curlew::slice_format

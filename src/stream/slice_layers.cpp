@@ -153,6 +153,110 @@ class LayerDecoder final : public SliceReader::Decoder {
   std::optional<EventInterleaver> interleaver_;
 };
 
+/// Calls `visit_event` with each certain event of `reader`.
+Result<> visit_certain_events(SliceReader reader, const auto& visit_event) {
+  EventBatch batch;
+  for (bool has_more = true; has_more;) {
+    CURLEW_ASSIGN_OR_RETURN(has_more, reader.read_batch(batch));
+    for (const StampedEvent& event : batch.events) {
+      if (!event.is_uncertain) {
+        visit_event(event);
+      }
+    }
+  }
+  return {};
+}
+
+/// Selects the segments that decide which events of the combined layers are certain.
+///
+/// Invariant: a segment stays skipped only if it has no certain event, and every event that it can
+/// overlap is uncertain in its own layer or has_proved_conflict().
+class SegmentSelection {
+ public:
+  explicit SegmentSelection(std::span<const SliceReader> layers) : layers_(layers) {
+    for (const SliceReader& layer : layers) {
+      std::vector<bool>& is_skipped = is_skipped_.emplace_back();
+      for (const slice_format::Segment& segment : layer.get_segments()) {
+        is_skipped.push_back(segment.max_gap_ns != slice_format::kUnknownGapNs);
+      }
+    }
+  }
+
+  /// Establishes the invariant. Returns false if no event can be certain.
+  Result<bool> select_segments() {
+    if (std::ranges::all_of(is_skipped_, [](const std::vector<bool>& is_skipped) {
+          return std::ranges::count(is_skipped, true) == 0;
+        })) {
+      return true;
+    }
+    bool has_candidate = false;
+    for (SliceReader& layer : open_layers()) {
+      const SliceTotals& totals = layer.get_directory().totals;
+      if (totals.uncertain_count < totals.event_count) {
+        CURLEW_RETURN_IF_ERROR(
+            visit_certain_events(std::move(layer), [&](const StampedEvent& event) {
+              if (!has_proved_conflict(event.stamp)) {
+                has_candidate = true;
+                include_overlapping_segments(event.stamp);
+              }
+            }));
+      }
+    }
+    return has_candidate;
+  }
+
+  /// Returns whether `stamp` contains the times of synchronized events of two clocks.
+  [[nodiscard]] bool has_proved_conflict(const Stamp& stamp) const {
+    for (const SliceReader& layer : layers_) {
+      for (const auto& segment : find_segments(layer, stamp.earliest_ns, stamp.latest_ns)) {
+        if (segment.max_gap_ns != slice_format::kUnknownGapNs &&
+            get_distance_ns(std::max(stamp.earliest_ns, segment.first_time_ns),
+                            std::min(stamp.latest_ns, segment.last_time_ns)) >=
+                segment.max_gap_ns) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  [[nodiscard]] std::vector<SliceReader> open_layers() const {
+    std::vector<SliceReader> layers = clone_readers(layers_);
+    for (std::size_t index = 0; index < layers.size(); ++index) {
+      layers[index].skip_segments(is_skipped_[index]);
+    }
+    return layers;
+  }
+
+ private:
+  /// Returns the segments whose times overlap [first_ns, last_ns].
+  static std::span<const slice_format::Segment> find_segments(const SliceReader& layer,
+                                                              std::int64_t first_ns,
+                                                              std::int64_t last_ns) {
+    using slice_format::Segment;
+    const std::span segments = layer.get_segments();
+    const auto first = std::ranges::lower_bound(segments, first_ns, {}, &Segment::last_time_ns);
+    return {first, std::find_if(first, segments.end(), [last_ns](const Segment& segment) {
+              return segment.first_time_ns > last_ns;
+            })};
+  }
+
+  void include_overlapping_segments(const Stamp& stamp) {
+    for (std::size_t index = 0; index < layers_.size(); ++index) {
+      const SliceTotals& totals = layers_[index].get_directory().totals;
+      for (const auto& segment :
+           find_segments(layers_[index],
+                         subtract_saturating(stamp.earliest_ns, totals.max_latest_distance_ns),
+                         add_saturating(stamp.latest_ns, totals.max_earliest_distance_ns))) {
+        is_skipped_[index][&segment - layers_[index].get_segments().data()] = false;
+      }
+    }
+  }
+
+  std::span<const SliceReader> layers_;
+  std::vector<std::vector<bool>> is_skipped_;  ///< By layer and segment.
+};
+
 }  // namespace
 
 std::vector<SliceReader> clone_readers(std::span<const SliceReader> readers) {
@@ -168,6 +272,28 @@ Result<SliceReader> combine_layers(std::vector<SliceReader> layers) {
   CURLEW_ASSIGN_OR_RETURN(CombinedLayers directories, combine_directories(layers));
   const auto combined = std::make_shared<const CombinedLayers>(std::move(directories));
   return SliceReader(combined, std::make_unique<LayerDecoder>(combined, std::move(layers)));
+}
+
+Result<LayerSummary> summarize_layers(std::span<const SliceReader> layers) {
+  CURLEW_ASSIGN_OR_RETURN(CombinedLayers combined, combine_directories(layers));
+  LayerSummary summary{std::move(combined.directory)};
+  SliceTotals& totals = summary.directory.totals;
+  summary.certain_counts.resize(summary.directory.files.size());
+  if (std::exchange(totals.uncertain_count, totals.event_count) == totals.event_count) {
+    return summary;
+  }
+  SegmentSelection selection(layers);
+  CURLEW_ASSIGN_OR_RETURN(const bool has_candidate, selection.select_segments());
+  if (has_candidate) {
+    CURLEW_ASSIGN_OR_RETURN(SliceReader reader, combine_layers(selection.open_layers()));
+    CURLEW_RETURN_IF_ERROR(visit_certain_events(std::move(reader), [&](const StampedEvent& event) {
+      if (!selection.has_proved_conflict(event.stamp)) {
+        --totals.uncertain_count;
+        ++summary.certain_counts[event.source_index];
+      }
+    }));
+  }
+  return summary;
 }
 
 }  // namespace curlew

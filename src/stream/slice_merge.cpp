@@ -115,7 +115,10 @@ Result<SliceResult> merge_slice_files(const SliceRequest& request, std::span<con
       StampMerger::open_ranges(ranges, {.max_bound = Duration{},
                                         .buffer_byte_count = request.buffer_byte_count,
                                         .slice = {request.from_ns, request.to_ns - 1}});
-  SliceWriter writer(files.size(), write_bytes);
+  std::vector<std::uint32_t> clock_indices;
+  std::ranges::transform(merger.list_source_orders(), std::back_inserter(clock_indices),
+                         &OverlapMarker::SourceOrder::clock_index);
+  SliceWriter writer(files.size(), write_bytes, clock_indices);
   CURLEW_RETURN_IF_ERROR(revision ? revision->write_events(merger, writer)
                                   : write_all_events(merger, writer));
   result.inputs.resize(request.inputs.size());

@@ -82,8 +82,8 @@ Result<> OpenSliceFile::load_directory(std::uint64_t file_size) {
   if (header.magic != slice_format::Header{}.magic) {
     return make_input_error("{}: byte 0: the file is not a slice file", name);
   }
-  if (header.version != slice_format::kVersion) {
-    return make_input_error("{}: byte 8: the slice file's version must be {}, got {}", name,
+  if (header.version == 0 || header.version > slice_format::kVersion) {
+    return make_input_error("{}: byte 8: the slice file's version must be 1 to {}, got {}", name,
                             slice_format::kVersion, header.version);
   }
   const std::uint64_t trailer_offset = file_size - sizeof trailer;
@@ -96,7 +96,7 @@ Result<> OpenSliceFile::load_directory(std::uint64_t file_size) {
   Bytes bytes;
   CURLEW_RETURN_IF_ERROR(load_part(directory_offset, trailer.directory_size,
                                    trailer.directory_checksum, "directory", bytes));
-  const bool is_valid = decode_directory(bytes, directory, segments);
+  const bool is_valid = decode_directory(bytes, header.version, directory, segments);
   std::uint64_t offset = sizeof header;
   for (const slice_format::Segment& segment : segments) {
     segment_offsets.push_back(std::exchange(offset, offset + segment.size));

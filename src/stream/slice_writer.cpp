@@ -167,9 +167,11 @@ CURLEW_SIMD_CLONES std::array<std::uint64_t, slice_format::kColumnCount> convert
 
 }  // namespace
 
-SliceWriter::SliceWriter(std::size_t file_count, const ByteWriteFunction& write_bytes)
+SliceWriter::SliceWriter(std::size_t file_count, const ByteWriteFunction& write_bytes,
+                         std::span<const std::uint32_t> clock_indices)
     : write_bytes_(write_bytes),
       files_(file_count),
+      gap_meter_(clock_indices),
       columns_(std::make_unique<slice_format::ChunkColumns>()) {}
 
 Result<> SliceWriter::commit_rows(std::size_t event_count, std::int64_t first_ns,
@@ -191,7 +193,14 @@ Result<> SliceWriter::commit_rows(std::size_t event_count, std::int64_t first_ns
 }
 
 void SliceWriter::finish_chunk() {
+  gap_meter_.add_events(
+      segment_, std::span((*columns_)[slice_format::kFile].values).first(chunk_event_count_),
+      (*columns_)[slice_format::kStatus].values.data());
+  const std::uint64_t certain_count = totals_.event_count - totals_.uncertain_count;
   const auto bits = convert_columns(*columns_, chunk_event_count_, chunk_start_ns_, totals_);
+  if (totals_.event_count - totals_.uncertain_count != certain_count) {
+    gap_meter_.add_certain_event();
+  }
   ByteWriter writer(segment_bytes_);
   for (std::size_t column = 0; column < bits.size(); ++column) {
     write_packed_column((*columns_)[column], chunk_event_count_, bits[column], writer);
@@ -205,6 +214,7 @@ Result<> SliceWriter::finish_segment() {
   }
   segment_.size = static_cast<std::uint32_t>(segment_bytes_.size());
   segment_.checksum = compute_crc32(segment_bytes_);
+  gap_meter_.finish_segment(segment_);
   segments_.push_back(std::exchange(segment_, {}));
   for (slice_format::FileState& file : files_) {
     file = {.event_count = file.event_count};

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "stream/range_events.h"
+#include "stream/segment_gap.h"
 #include "stream/slice_format.h"
 
 namespace curlew {
@@ -10,8 +11,9 @@ namespace curlew {
 /// Encodes a slice file. Its bytes do not depend on how the events are divided into calls.
 class SliceWriter {
  public:
-  /// `write_bytes` must outlive the writer.
-  SliceWriter(std::size_t file_count, const ByteWriteFunction& write_bytes);
+  /// `clock_indices` are as for SegmentGapMeter. They and `write_bytes` must outlive the writer.
+  SliceWriter(std::size_t file_count, const ByteWriteFunction& write_bytes,
+              std::span<const std::uint32_t> clock_indices = {});
 
   /// `events` continue the time order, and have indices below `file_count` and no text.
   [[nodiscard]] Result<> write_events(std::span<const StampedEvent> events);
@@ -40,6 +42,7 @@ class SliceWriter {
   std::vector<slice_format::Segment> segments_;
   std::vector<std::uint64_t> run_states_;  ///< For each run of the current range.
   slice_format::Segment segment_;
+  SegmentGapMeter gap_meter_;
   Bytes segment_bytes_;
   std::unique_ptr<slice_format::ChunkColumns> columns_;
   std::size_t chunk_event_count_ = 0;
