@@ -82,13 +82,27 @@ void visit_fields(MaybeConst<SliceChange> auto& change, auto& visitor) {
   visitor(change.number, change.slices.begin, change.slices.end);
 }
 
+void visit_fields(MaybeConst<ChangePosition> auto& position, auto& visitor) {
+  visitor(position.run_id, position.number);
+}
+
+void visit_fields(MaybeConst<RunningSlice> auto& slice, auto& visitor) {
+  visitor(slice.slice_index, slice.data_id, slice.data_size);
+}
+
+void visit_fields(MaybeConst<DelegatedSlice> auto& slice, auto& visitor) {
+  visitor(slice.slice_index, slice.merger_index);
+}
+
 void visit_fields(MaybeConst<MergerStatus> auto& status, auto& visitor) {
   visitor(status.grid.length_ns, status.merger_index, status.merger_count, status.run_id,
           status.heartbeat_count, status.first_slice, status.next_slice,
           status.reachable_source_count, status.is_finished, status.changes);
   if constexpr (!kIsVersion1<decltype(visitor)>) {
     visitor(status.copy_count, status.settings_count, status.is_refilling,
-            status.first_pending_slice);
+            status.first_pending_slice, status.retention_ns, status.next_unstarted_slice,
+            status.is_accepting, status.stored_count, status.progress_count, status.running_slices,
+            status.delegated_slices, status.unavailable_mergers, status.previous_runs);
   }
 }
 

@@ -3,18 +3,13 @@
 #include <fcntl.h>
 
 #include <deque>
-#include <thread>
 
-#include "common/system_clock.h"
 #include "merger/block_buffer.h"
+#include "merger/slice_listing.h"
 #include "stamp_format/file_name.h"
 
 namespace curlew {
 namespace {
-
-constexpr std::chrono::milliseconds kWatermarkPollInterval{40};
-/// A backlog lists many slices from one listing.
-constexpr std::chrono::seconds kMaxListingAge{2};
 
 SourceFileKey identify_file(const SliceSource& file) {
   return {file.source.substr(0, file.source.find('/')),
@@ -69,44 +64,18 @@ Result<std::string> SliceBuilder::load_data(const StoredRevision& revision) {
   return problem;
 }
 
-bool SliceBuilder::is_about_to_complete(const Result<SourceListing>& listing) const {
-  // A source that already lags by the timeout delays no slice.
-  return listing && listing->watermark_ns < job_.interval.end_ns &&
-         listing->watermark_ns >
-             (read_system_clock() - context_.seal_timeout).time_since_epoch().count();
-}
-
 std::vector<Result<SourceListing>> SliceBuilder::list_sources(
     std::span<const std::size_t> source_indexes) {
-  const auto list_now = [this](std::span<const std::size_t> indexes) {
-    auto listings = context_.source_set->list_sources(
-        indexes, job_.interval, has_revision_ ? Duration{} : kMaxListingAge,
-        std::chrono::steady_clock::now() + context_.source_timeout,
-        Duration{job_.max_extension_ns});
-    context_.observe_listings(indexes, listings);
-    return listings;
-  };
-  std::vector<Result<SourceListing>> listings = list_now(source_indexes);
-  while (job_.kind == JobKind::kNew && !has_revision_) {
-    std::vector<std::size_t> positions;
-    std::vector<std::size_t> indexes;
-    for (std::size_t position = 0; position < listings.size(); ++position) {
-      if (is_about_to_complete(listings[position])) {
-        positions.push_back(position);
-        indexes.push_back(source_indexes[position]);
-      }
-    }
-    if (indexes.empty()) {
-      break;
-    }
-    std::this_thread::sleep_for(kWatermarkPollInterval);
-    auto position = positions.begin();
-    for (Result<SourceListing>& listing : list_now(indexes)) {
-      listings[*position++] = std::move(listing);
-    }
-  }
+  auto listings = list_slice_sources(context_, job_, has_revision_, source_indexes);
   phase_times_.finish_phase(JobPhase::kList);
   return listings;
+}
+
+Result<> SliceBuilder::check_not_cancelled() const {
+  if (context_.source_set->is_cancelled()) {
+    return make_failure("the merger is stopping");
+  }
+  return {};
 }
 
 Result<SliceReader> SliceBuilder::open_base(const SliceData& data) const {
@@ -127,13 +96,14 @@ Result<std::optional<MergedData>> SliceBuilder::merge_revision(std::span<const M
                                                                std::span<NewBlocks> blocks) {
   // Two batches of blocks, and the merge's own buffer, share the job's memory.
   const std::size_t buffer_size = context_.max_job_memory_size / 3;
-  BlockBuffer buffer(*context_.source_set, *context_.pending_fetch_size, *context_.store,
-                     buffer_size, context_.source_timeout, Duration{job_.max_extension_ns});
+  BlockBuffer buffer(context_, job_);
   CURLEW_RETURN_IF_ERROR(buffer.fetch_blocks(blocks));
   buffer.detect_gone_files(blocks, job_.interval, *context_.absent_files);
+  CURLEW_RETURN_IF_ERROR(check_not_cancelled());
   SliceRequest request{.from_ns = job_.interval.begin_ns,
                        .to_ns = job_.interval.end_ns,
-                       .buffer_byte_count = buffer_size};
+                       .buffer_byte_count = buffer_size,
+                       .progress_count = context_.progress_count};
   std::vector<NewBlocks*> input_blocks;
   for (std::size_t index = 0; index < blocks.size(); ++index) {
     if (blocks[index].end_offset != 0) {
@@ -209,6 +179,7 @@ Result<std::optional<MergedData>> SliceBuilder::merge_revision(std::span<const M
 }
 
 Result<> SliceBuilder::store_revision(const SliceManifest& manifest) {
+  CURLEW_RETURN_IF_ERROR(check_not_cancelled());
   if (job_.is_owner) {
     CURLEW_RETURN_IF_ERROR(context_.observations->save_observations());
   }

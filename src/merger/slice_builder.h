@@ -33,6 +33,7 @@ struct BuilderContext {
   /// Receives every result of SourceSet::list_sources().
   std::function<void(std::span<const std::size_t>, std::span<const Result<SourceListing>>)>
       observe_listings;
+  std::atomic<std::uint64_t>* progress_count = nullptr;  ///< For SliceRequest.
 };
 
 /// Performs the I/O of one job.
@@ -53,7 +54,8 @@ class SliceBuilder final : public SliceIo {
   [[nodiscard]] bool has_read_error() const { return has_read_error_; }
 
  private:
-  [[nodiscard]] bool is_about_to_complete(const Result<SourceListing>& listing) const;
+  /// A shutdown fails all calls to the sources, which must not be stored as a sealed slice.
+  [[nodiscard]] Result<> check_not_cancelled() const;
   [[nodiscard]] Result<SliceReader> open_base(const SliceData& data) const;
 
   const BuilderContext& context_;

@@ -182,6 +182,7 @@ class SliceUpdate {
     for (const std::size_t index : select_members(job_, sources_, !revisions_.empty(), manifest_)) {
       SourceOutcome& outcome = outcomes_.emplace_back(SourceOutcome{.source_index = index});
       const MergedSource& source = get_source(sources_[index].name);
+      outcome.is_complete = source.get_state() == SourceState::kComplete;
       if (!is_stale(source, job_.sources[index].listing.get())) {
         outcome.version = source.version;
       } else if (!job_.sources[index].is_skipped &&

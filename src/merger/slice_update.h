@@ -49,6 +49,7 @@ struct SourceOutcome {
   std::string error;
   bool has_timed_out = false;
   bool was_contacted = false;
+  bool is_complete = false;  ///< An earlier revision has the source as complete.
 };
 
 struct SliceOutcome {
