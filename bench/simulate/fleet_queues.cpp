@@ -53,6 +53,7 @@ FleetQueues::FleetQueues(const sim::Scenario& scenario, const sim::HostSet& host
     : request_bits_(kTimeShift - static_cast<int>(std::bit_width(hosts.get_indexes().back()))) {
   for (std::size_t index = 0; index < scenario.servers.size(); ++index) {
     servers_.push_back({sim::ServerQueue(scenario, index, hosts)});
+    has_background_load_ |= servers_.back().queue.has_background_load();
   }
   set_worker_count(worker_count);
 }
@@ -89,10 +90,8 @@ void FleetQueues::resolve_epoch(WorkerPool& workers, const WaitHandler& handle_w
   });
   // The only step that is sequential for each server. It is short unless speculation fails.
   // Background requests are not in request_count_, and can outnumber the others by far.
-  const bool has_background_load =
-      std::ranges::any_of(servers_, &sim::ServerQueue::has_background_load, &ServerState::queue);
   const bool is_join_short = get_delayed_share() < kMaxSpeculativeLoad;
-  (has_background_load ? workers : (is_join_short ? calling_thread : pool))
+  (has_background_load_ ? workers : (is_join_short ? calling_thread : pool))
       .run_tasks(servers_.size(), [&](std::size_t index, std::size_t /*worker_index*/) {
         record_demands(index);
         join_slices(servers_[index]);

@@ -58,6 +58,9 @@ class FleetQueues {
     }
   }
 
+  /// Whether any server has background hosts, which need add_demand() in every epoch.
+  [[nodiscard]] bool has_background_load() const { return has_background_load_; }
+
   void resolve_epoch(WorkerPool& workers, const WaitHandler& handle_wait);
 
   /// Returns a wait for a request that arrives during the last resolved epoch without having been
@@ -136,6 +139,7 @@ class FleetQueues {
 
   std::size_t worker_count_ = 0;
   int request_bits_;
+  bool has_background_load_ = false;
   /// Of the last resolved epoch.
   std::size_t request_count_ = 0;
   sim::ScenarioTime epoch_start_{};

@@ -33,7 +33,7 @@ HostNetwork::HostNetwork(const sim::Scenario& scenario, std::size_t host_index,
 }
 
 void HostNetwork::begin_plan(sim::ScenarioTime epoch_end, std::size_t worker_index) {
-  last_prediction_ = std::exchange(prediction_, {});
+  prediction_ = {};
   epoch_end_ = epoch_end;
   worker_index_ = worker_index;
   plan_.clear();
@@ -46,6 +46,9 @@ void HostNetwork::begin_plan(sim::ScenarioTime epoch_end, std::size_t worker_ind
 }
 
 void HostNetwork::plan_demands(const PollScheduler& scheduler) {
+  if (!queues_.has_background_load()) {
+    return;
+  }
   for (std::size_t index = 0; index < paths_.size(); ++index) {
     queues_.add_demand(worker_index_, paths_[index].server_index,
                        scheduler.get_requested_plan(index));
@@ -90,7 +93,6 @@ void HostNetwork::plan_request(const DuePoll& poll, int follow_up_count, Counter
 
 void HostNetwork::begin_epoch(Tally& tally) {
   tally_ = &tally;
-  prefetch_range(paths_);
   prefetch_range(plan_);
   const std::vector<DeferredRequest> deferred_requests = std::exchange(deferred_requests_, {});
   for (std::size_t index = 0; index < deferred_requests.size(); ++index) {

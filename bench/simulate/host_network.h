@@ -13,6 +13,7 @@
 #include "bench/simulate/fleet_queues.h"
 #include "bench/simulate/nic_timestamper.h"
 #include "bench/simulate/relay_recording.h"
+#include "common/prefetch.h"
 #include "host/counter_identity.h"
 #include "host/polling/poll_scheduler.h"
 
@@ -51,6 +52,10 @@ class HostNetwork {
 
   /// Starts the plan of the epoch that ends at `epoch_end`, with the requests still in flight.
   void begin_plan(sim::ScenarioTime epoch_end, std::size_t worker_index);
+  /// Whether the next epoch must run even if the host has no event in it.
+  [[nodiscard]] bool has_plan() const { return !plan_.empty() || queues_.has_background_load(); }
+  /// Replaces begin_plan() for an epoch without a plan.
+  void set_epoch_end(sim::ScenarioTime epoch_end) { epoch_end_ = epoch_end; }
   /// Reports the host's demand, which background hosts share.
   void plan_demands(const PollScheduler& scheduler);
   /// Calls come in time order. A follow-up request depends on a reply, so only its load is planned.
@@ -61,6 +66,8 @@ class HostNetwork {
       plan_[request_index].queue_wait = wait;
     }
   }
+
+  void prefetch_paths() const { prefetch_range(paths_); }
 
   /// Call once the queue waits are set. They are recorded in `tally` until the next call.
   void begin_epoch(Tally& tally);
@@ -87,8 +94,8 @@ class HostNetwork {
   /// Also drops everything in flight.
   void close_sockets();
 
-  /// Returns the counts of the epoch before the last begin_plan().
-  [[nodiscard]] LoadPrediction get_last_prediction() const { return last_prediction_; }
+  /// Returns the counts since the last begin_plan().
+  [[nodiscard]] LoadPrediction get_prediction() const { return prediction_; }
   [[nodiscard]] std::size_t get_path_count() const { return paths_.size(); }
   [[nodiscard]] std::int64_t get_unplanned_request_count() const {
     return unplanned_request_count_;
@@ -151,7 +158,6 @@ class HostNetwork {
   std::vector<DeferredRequest> deferred_requests_;
   BoundReader read_bound_;
   LoadPrediction prediction_;
-  LoadPrediction last_prediction_;
   /// Second requests of pairs whose load is in the plan, and that have not been sent.
   std::int64_t planned_follow_up_count_ = 0;
   std::int64_t unplanned_request_count_ = 0;

@@ -28,10 +28,13 @@ SimulatedDaemon::SimulatedDaemon(const sim::Scenario& scenario, std::size_t host
 
 void SimulatedDaemon::plan_polls(sim::ScenarioTime now, sim::ScenarioTime epoch_end) {
   timer_counter_.reset();
+  machine_.network.plan_demands(host_.get_poll_scheduler());
+  const CounterTime last_counter{Duration{machine_.counter.get_ticks(epoch_end - Duration{1})}};
+  if (host_.get_poll_scheduler().get_next_due() > last_counter) {
+    return;
+  }
   PollScheduler scheduler = host_.get_poll_scheduler();
   scheduler.extrapolate_limits();
-  machine_.network.plan_demands(scheduler);
-  const CounterTime last_counter{Duration{machine_.counter.get_ticks(epoch_end - Duration{1})}};
   sim::ScenarioTime send_time = now;
   while (scheduler.get_next_due() <= last_counter) {
     const CounterTime due =

@@ -49,6 +49,10 @@ constexpr std::size_t kMinHostsPerThread = 8;
 /// Relays usually poll several times as often.
 constexpr std::size_t kMinRelaysPerThread = 2;
 
+/// A task runs several hosts to amortize its scheduling, as long as the workers stay balanced.
+constexpr std::size_t kMinTasksPerWorker = 32;
+constexpr std::size_t kMaxHostsPerTask = 32;
+
 /// Returns the highest load of a server if all of its clients poll at the minimum interval.
 double compute_peak_load(const sim::Scenario& scenario) {
   const HostSettings settings{.poll_interval = scenario.poll_interval,
@@ -84,6 +88,7 @@ sim::Scenario clone_scenario(sim::Scenario scenario) {
 /// Returns what the hosts read of `options`.
 SimulationOptions select_host_options(const SimulationOptions& options) {
   return {.max_epoch_length = options.max_epoch_length,
+          .runs_idle_hosts = options.runs_idle_hosts,
           .configure_host =
               [make_estimator = options.make_estimator, configure_host = options.configure_host](
                   std::size_t host_index, std::size_t boot_index, HostSettings& settings) {
@@ -105,6 +110,7 @@ SimulatedFleet::SimulatedFleet(const sim::Scenario& scenario, const RunDescripti
       host_set_(options.hosts.value_or(sim::HostRange{0, scenario.get_host_count() - 1})),
       queues_(scenario_, host_set_, 1),
       hosts_(host_set_.get_host_count()),
+      wake_times_(hosts_.size()),
       epoch_length_(kFeedbackEpochLength) {
   start_workers(run, options.thread_count);
   if (scenario_.has_relays()) {
@@ -170,12 +176,7 @@ void SimulatedFleet::run_epoch() {
   }
   const sim::TimeSpan next_epoch{epoch_.end, choose_epoch_end(epoch_.end)};
   queues_.begin_epoch(next_epoch);
-  pool_->run_tasks(hosts_.size(), [&](std::size_t index, std::size_t worker_index) {
-    hosts_[index]->run_epoch(epoch_.end, tallies_[worker_index]);
-    if (epoch_.end < end_time_) {
-      hosts_[index]->plan_epoch(next_epoch.end, worker_index);
-    }
-  });
+  run_hosts(next_epoch.end);
   queues_.resolve_epoch(
       *pool_, [&](std::size_t host_index, std::size_t request_index, Duration wait) {
         hosts_[host_set_.get_offset(host_index)]->get_network().set_queue_wait(request_index, wait);
@@ -196,6 +197,8 @@ void SimulatedFleet::run_epoch() {
 
 void SimulatedFleet::visit_hosts(const HostVisitor& visit) {
   pool_->run_tasks(hosts_.size(), [&](std::size_t index, std::size_t worker_index) {
+    hosts_[index]->skip_to_epoch(epoch_);
+    wake_times_[index] = {};
     visit(index, *hosts_[index], tallies_[worker_index]);
   });
 }
@@ -223,10 +226,42 @@ Tally SimulatedFleet::take_observations() {
   return tallies_[0].take_observations();
 }
 
+void SimulatedFleet::run_hosts(sim::ScenarioTime next_epoch_end) {
+  due_indexes_.resize(hosts_.size());
+  std::size_t due_count = 0;
+  for (std::uint32_t index = 0; index < hosts_.size(); ++index) {
+    due_indexes_[due_count] = index;
+    due_count += options_.runs_idle_hosts || wake_times_[index].is_due(epoch_, next_epoch_end);
+  }
+  prediction_counts_.assign(pool_->get_worker_count(), {});
+  const auto run_host = [&](std::size_t index, std::size_t worker_index) {
+    SimulatedHost& host = *hosts_[index];
+    host.run_epoch(epoch_, tallies_[worker_index]);
+    const LoadPrediction prediction = host.get_network().get_prediction();
+    PredictionCounts& counts = prediction_counts_[worker_index];
+    counts.sent_count += prediction.sent_count;
+    counts.mispredicted_count += std::abs(prediction.sent_count - prediction.planned_count);
+    if (epoch_.end < end_time_) {
+      host.plan_epoch(next_epoch_end, worker_index);
+      wake_times_[index] = host.find_wake_times();
+    }
+  };
+  const std::size_t task_size = std::clamp<std::size_t>(
+      due_count / (pool_->get_worker_count() * kMinTasksPerWorker), 1, kMaxHostsPerTask);
+  pool_->run_tasks((due_count + task_size - 1) / task_size, [&](std::size_t task_index,
+                                                                std::size_t worker_index) {
+    const std::size_t end = std::min((task_index + 1) * task_size, due_count);
+    for (std::size_t position = task_index * task_size; position < end; ++position) {
+      run_host(due_indexes_[position], worker_index);
+    }
+  });
+}
+
 void SimulatedFleet::start_relays(std::optional<std::size_t> thread_count) {
   relay_scenario_ = sim::make_relay_fleet(scenario_);
   SimulationOptions options{.thread_count = thread_count,
-                            .max_epoch_length = options_.max_epoch_length};
+                            .max_epoch_length = options_.max_epoch_length,
+                            .runs_idle_hosts = options_.runs_idle_hosts};
   for (std::size_t index = 0; index < relay_scenario_.get_host_count(); ++index) {
     options.observers[index] =
         &relay_recordings_
@@ -276,10 +311,9 @@ Duration SimulatedFleet::compute_length_limit(sim::TimeSpan resolved_epoch) cons
 bool SimulatedFleet::is_load_mispredicted() const {
   std::int64_t sent_count = 0;
   std::int64_t mispredicted_count = 0;
-  for (const auto& host : hosts_) {
-    const LoadPrediction prediction = host->get_network().get_last_prediction();
-    sent_count += prediction.sent_count;
-    mispredicted_count += std::abs(prediction.sent_count - prediction.planned_count);
+  for (const PredictionCounts& counts : prediction_counts_) {
+    sent_count += counts.sent_count;
+    mispredicted_count += counts.mispredicted_count;
   }
   return static_cast<double>(mispredicted_count) * queues_.get_delayed_share() >
          kMaxMispredictedShare * static_cast<double>(sent_count);

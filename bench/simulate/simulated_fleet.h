@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -52,6 +53,14 @@ class SimulatedFleet {
   [[nodiscard]] Tally take_observations();
 
  private:
+  /// One worker's sums over its hosts in the last epoch.
+  struct alignas(64) PredictionCounts {
+    std::int64_t sent_count = 0;
+    std::int64_t mispredicted_count = 0;
+  };
+
+  /// Runs epoch_ and plans the next one, on the hosts that are due.
+  void run_hosts(sim::ScenarioTime next_epoch_end);
   void start_relays(std::optional<std::size_t> thread_count);
   /// Records the relays for as long as a request of epoch_ can be answered.
   void advance_relays();
@@ -68,12 +77,17 @@ class SimulatedFleet {
   std::optional<WorkerPool> pool_;
   /// One for each worker.
   std::vector<Tally> tallies_;
+  std::vector<PredictionCounts> prediction_counts_;
   FleetQueues queues_;
   sim::Scenario relay_scenario_;
   RelayRecordings relay_recordings_;
   /// Null without relays.
   std::unique_ptr<SimulatedFleet> relays_;
   std::vector<std::unique_ptr<SimulatedHost>> hosts_;
+  /// By host. They are outside the hosts, so that an idle host causes no cache miss.
+  std::vector<WakeTimes> wake_times_;
+  /// The indexes of the hosts that the last epoch ran.
+  std::vector<std::uint32_t> due_indexes_;
   std::set<sim::ScenarioTime> fault_times_{sim::ScenarioTime{}, sim::kNever};
   std::set<sim::ScenarioTime> event_times_{sim::kNever};
   Duration max_epoch_length_{};

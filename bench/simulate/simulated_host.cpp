@@ -23,6 +23,13 @@ constexpr Duration kMaxSaveLifetime = 4 * SaveScheduler::kSaveInterval;
 constexpr Duration kMinResyncProbeInterval = std::chrono::milliseconds{1};
 constexpr int kResyncProbeDivisor = 50;
 
+/// A shorter epoch uses only a few of a host's paths, or of its page's segments.
+constexpr Duration kMinPathPrefetchLength = std::chrono::milliseconds{500};
+constexpr Duration kMinPagePrefetchLength = std::chrono::seconds{16};
+
+/// Exceeds the rounding error of HostCounter::find_time().
+constexpr Duration kWakeMargin = std::chrono::microseconds{1};
+
 CounterTime to_counter_time(CounterTicks counter) { return CounterTime{Duration{counter}}; }
 
 }  // namespace
@@ -62,11 +69,24 @@ void SimulatedHost::reload_events() {
   faults_ = sim::build_fault_schedule(scenario_, host_index_);
 }
 
-void SimulatedHost::run_epoch(sim::ScenarioTime epoch_end, Tally& tally) {
+void SimulatedHost::skip_to_epoch(sim::TimeSpan epoch) {
+  if (now_ < epoch.start) {
+    advance_clock(epoch.start);
+    network_.set_epoch_end(epoch.end);
+  }
+}
+
+void SimulatedHost::run_epoch(sim::TimeSpan epoch, Tally& tally) {
+  skip_to_epoch(epoch);
   set_tally(tally);
   // A large fleet does not fit in the cache, so each epoch starts with this host's state evicted.
-  counter_.prefetch_history();
-  prefetch_range(page_.segments);
+  if (epoch.end - epoch.start >= kMinPathPrefetchLength) {
+    counter_.prefetch_history();
+    network_.prefetch_paths();
+  }
+  if (epoch.end - epoch.start >= kMinPagePrefetchLength) {
+    prefetch_range(page_.segments);
+  }
   network_.begin_epoch(tally);
   const bool is_running = condition_.is_daemon_running();
   const bool can_save = is_running && !disk_.is_stalled();
@@ -82,7 +102,7 @@ void SimulatedHost::run_epoch(sim::ScenarioTime epoch_end, Tally& tally) {
     const sim::ScenarioTime time =
         select_min(select_min(select_min(timer_time, reply_time), ptp_time),
                    select_min(select_min(probe_time_, resync_probe_time_), save_time));
-    if (time >= epoch_end) {
+    if (time >= epoch.end) {
       break;
     }
     if (time == timer_time) {
@@ -105,7 +125,7 @@ void SimulatedHost::run_epoch(sim::ScenarioTime epoch_end, Tally& tally) {
       take_resync_probe();
     }
   }
-  advance_clock(epoch_end);
+  advance_clock(epoch.end);
 }
 
 void SimulatedHost::plan_epoch(sim::ScenarioTime epoch_end, std::size_t worker_index) {
@@ -120,6 +140,31 @@ void SimulatedHost::plan_epoch(sim::ScenarioTime epoch_end, std::size_t worker_i
   }
   daemon_->get_inbox().deliver_buffered_events(get_instant());
   daemon_->plan_polls(now_, epoch_end);
+}
+
+WakeTimes SimulatedHost::find_wake_times() {
+  if (network_.has_plan() || has_counter_jumped_) {
+    return {};
+  }
+  WakeTimes times{
+      .event_time = std::min(
+          {network_.get_next_reply_time(), ptp_network_.get_next_time(), probe_time_,
+           resync_probe_time_,
+           next_fault_index_ < faults_.size() ? faults_[next_fault_index_].time : sim::kNever}),
+      .poll_time = sim::kNever};
+  if (condition_.is_daemon_running()) {
+    const Host& host = daemon_->get_host();
+    const CounterTicks timer_counter = host.get_next_timer();
+    const sim::ScenarioTime timer_time = counter_.find_time(timer_counter, now_) - kWakeMargin;
+    times.event_time = std::min({times.event_time, timer_time, daemon_->get_save_time()});
+    // No counter runs at twice its nominal rate. Its exact time could be beyond a WarmupPlan's end.
+    const Duration poll_delay =
+        host.get_poll_scheduler().get_next_due() - to_counter_time(timer_counter);
+    times.poll_time = poll_delay < Duration::zero() || timer_time > sim::kNever - poll_delay
+                          ? now_
+                          : timer_time + poll_delay / 2;
+  }
+  return times;
 }
 
 void SimulatedHost::record_totals(Tally& tally) {

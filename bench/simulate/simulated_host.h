@@ -25,6 +25,17 @@ namespace curlew {
 
 class SimulatedDaemon;
 
+/// Lower bounds on when a host next needs to run. They hold until it does.
+struct WakeTimes {
+  /// Whether run_epoch(epoch) or plan_epoch(next_epoch_end) can do more than advance the clock.
+  [[nodiscard]] bool is_due(sim::TimeSpan epoch, sim::ScenarioTime next_epoch_end) const {
+    return event_time <= epoch.end || poll_time <= next_epoch_end;
+  }
+
+  sim::ScenarioTime event_time{};
+  sim::ScenarioTime poll_time{};
+};
+
 /// One machine in virtual time: its daemon, its disk and clock page, and an application
 /// that probes the page. The Host sees only counter values, packets and files.
 class SimulatedHost final : private HostActions {
@@ -41,12 +52,18 @@ class SimulatedHost final : private HostActions {
   /// Reads the scenario's events and duration again, after the change that WarmupPlan permits.
   void reload_events();
 
-  /// Handles the events before `epoch_end`. No fault may be due before then.
-  void run_epoch(sim::ScenarioTime epoch_end, Tally& tally);
+  /// Replaces the calls for the epochs before `epoch`, in which the host was not due.
+  void skip_to_epoch(sim::TimeSpan epoch);
+
+  /// Handles the events of `epoch`. No fault may be due before its end.
+  void run_epoch(sim::TimeSpan epoch, Tally& tally);
 
   /// Applies the faults that are due now, and adds the polls before `epoch_end` to the queues.
   /// Call it after run_epoch(), on the same worker.
   void plan_epoch(sim::ScenarioTime epoch_end, std::size_t worker_index);
+
+  /// Call it after plan_epoch().
+  [[nodiscard]] WakeTimes find_wake_times();
 
   /// Records the traffic of the whole run.
   void record_totals(Tally& tally);

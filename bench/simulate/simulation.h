@@ -49,6 +49,8 @@ struct SimulationOptions {
   /// exact under changing poll rates, and the run many times slower: set it to check the default
   /// against. See journal/server-queues.md.
   std::optional<Duration> max_epoch_length;
+  /// Runs every host in every epoch. That is slower and changes no result, which tests verify.
+  bool runs_idle_hosts = false;
   /// The hosts' estimator. Relays always run the production one.
   EstimatorFunction make_estimator = make_feed_forward_estimator;
   /// Adjusts a daemon's settings before each start; `boot_index` counts the host's power losses.

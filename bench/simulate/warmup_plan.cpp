@@ -78,8 +78,9 @@ Bytes encode_warmup_inputs(const WarmupPlan& plan, const SimulationOptions& opti
                            std::string_view estimator_name) {
   // A new member of either type fails to compile here until someone decides whether it is an input.
   const auto& [scenario, max_run_time, max_planned_time] = plan;
-  const auto& [hosts, thread_count, max_epoch_length, make_estimator, configure_host, observers,
-               report_progress, snapshots, report_snapshot, defers_events] = options;
+  const auto& [hosts, thread_count, max_epoch_length, runs_idle_hosts, make_estimator,
+               configure_host, observers, report_progress, snapshots, report_snapshot,
+               defers_events] = options;
   Bytes inputs;
   ByteWriter writer(inputs);
   writer.write_string(sim::format_scenario(scenario));
