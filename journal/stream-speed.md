@@ -1,0 +1,19 @@
+# Where the stream's time goes
+
+The fleet makes 8 billion events a second, and 0.6.0 had run live at 40 million. The jobs below are those of `benchmarks/stream/run.sh`, on an idle machine of 32 cores
+with the files in memory. The sources are uneven and use TLS, and a reader checks every event. A backlog is written before its time, so the mergers have made their handshakes when the first slice is due.
+
+## The first table
+
+One run each of 45846d31. The limit counts 12 ns an event for the merge, and 1 ns for decrypting and copying its bytes. A job's phases overlap with other jobs', so they are shares of the jobs' time.
+
+| Job | Seconds; limit | Half, 90% and the last of the mergers have finished | Shares of the time | Why the last were last |
+| --- | --- | --- | --- | --- |
+| One slice of 800 million events from 4,000 sources, 16 threads | 11.5; 0.65 | One merger | Merging 86%, retrieving 11%, listing 1%, disk 2%. The 16 cores were 21% busy. | One thread encodes the output. |
+| 1.6 billion events from 4,000 sources, 4 threads, with the start | 17.0; 5.5 | One merger | Of 67 core-seconds, the handshakes take 24. Then merging 57%, waiting for a thread 20%, retrieving 19%, listing 4%. | The cores were 99% busy. |
+| 3 billion events from 1,000 sources, two mergers of 2 cores, two copies | 37.0; 9.7 | Merged at 28.5 and 28.8 s; copied at 36.2 and 36.9 s | Merging 35%, waiting for a thread 23%, retrieving 20%, peers 11%, listing 10% | The copies start when no new slice is left, and take a fifth of the time. |
+| The same on eight mergers, of which one has one core | 20.4; 2.6 | Merged at 9.3, 9.9 and 19.8 s; copied at 17.2, 19.4 and 20.3 s | The seven fast mergers were idle for half of the time. | The slow merger has as many slices as the others. That gives 3.6 times half of two mergers. |
+| One of 4,000 hosts returns after 20 s; 40 million events a second, 6 threads | 27.5; under 0.1, for its 200,000 events | One merger | Merging 58%, waiting for a thread 28% | Each revision decodes and encodes its whole slice, on one thread. |
+| One of two mergers of 4 cores is killed at 45 million events a second | Median 2.2, p99 6.1; 1.0 | | The survivor then used about 90% of its cores. | The takeover waits 3 s, and the survivor has little time to spare for the backlog. |
+
+So the mergers were busy, or waited for one thread or one peer. Each needs less work for an event, and the work must be spread by speed.
