@@ -31,6 +31,7 @@ struct Workload {
   std::size_t buffer_mib = SliceRequest{}.buffer_byte_count >> 20;
   std::optional<std::filesystem::path> output_directory;
   bool checks_records = false;
+  int merge_count = 0;
 
   /// In each hundred sources, the last one is ten times as busy, and the nine before it are idle.
   [[nodiscard]] double get_rate(std::uint32_t source) const {
@@ -137,21 +138,28 @@ Result<int> time_slices(const Workload& workload, const std::vector<SliceInput>&
                        .buffer_byte_count = workload.buffer_mib << 20};
   std::array<std::string, 3> slices;
   const auto time_merge = [&](std::string_view name, std::string& slice) {
-    slice.assign(12 * workload.event_count, '\0');  // The page faults are not part of the merge.
+    // The page faults are not part of the merge.
+    slice.assign((workload.has_random_ids ? 12 : 4) * workload.event_count, '\0');
     slice.clear();
     time_phase(name, [&] {
       return merge_slice(request, make_appender(slice)).value().directory.totals.event_count;
     });
   };
-  time_merge("first merge", slices[0]);
+  if (workload.merge_count == 0) {
+    time_merge("first merge", slices[0]);
+  }
   request.inputs = inputs;
-  time_merge("merge", slices[1]);
-  CURLEW_ASSIGN_OR_RETURN(SliceReader previous, open_slice_bytes(slices[0]));
-  request.inputs.resize(1);
-  request.previous = {{&previous}};
-  time_merge("revision", slices[2]);
-  if (slices[1] != slices[2]) {
-    return make_failure("the revision differs from the whole slice");
+  for (int index = 0; index < std::max(workload.merge_count, 1); ++index) {
+    time_merge("merge", slices[1]);
+  }
+  if (workload.merge_count == 0) {
+    CURLEW_ASSIGN_OR_RETURN(SliceReader previous, open_slice_bytes(slices[0]));
+    request.inputs.resize(1);
+    request.previous = {{&previous}};
+    time_merge("revision", slices[2]);
+    if (slices[1] != slices[2]) {
+      return make_failure("the revision differs from the whole slice");
+    }
   }
   CURLEW_ASSIGN_OR_RETURN(SliceReader reader, open_slice_bytes(slices[1]));
   const SliceTotals totals = reader.get_directory().totals;
@@ -228,6 +236,8 @@ void define_slice_benchmark(Command& program) {
   program.add_option("--seed", workload.seed, "Seed of the events");
   program.add_option("--threads", workload.thread_count, "Threads of one merge");
   program.add_option("--buffer-mib", workload.buffer_mib, "Buffer of one merge");
+  program.add_option("--merges", workload.merge_count,
+                     "Repeat the whole slice, without a revision");
   program.add_option("--write", workload.output_directory,
                      "Only write the inputs to this directory, in versions 2 and 3");
   program.add_flag("--check", workload.checks_records,

@@ -7,7 +7,6 @@
 #include <random>
 
 #include "common/prefetch.h"
-#include "stream/uncertain_range.h"
 
 namespace curlew {
 namespace {
@@ -169,27 +168,6 @@ std::vector<OverlapMarker::MarkedBatch> MergeRound::merge_next_batches(
     consume_events();
   }
   return batches;
-}
-
-std::optional<MergeRound::UncertainRange> MergeRound::take_uncertain_range(
-    const OverlapMarker& marker) {
-  RangeSorter& sorter = sorters_[0];
-  if (task_count_ > 1 || sorter.has_sorted_events() || marker.has_held_batches() ||
-      !marker.get_earlier_ends().reaches_time_twice(get_min_time_ns(next_range_))) {
-    return std::nullopt;
-  }
-  gather_range(sorter, next_range_++);
-  RangeEvents& range = sorter.get_range();
-  std::vector<StampedEvent> extreme_events = list_extreme_events(range, marker);
-  sorter.sort_range();
-  if (!is_range_uncertain(range, marker)) {
-    return std::nullopt;
-  }
-  sorter.skip_sorted_events();
-  if (next_range_ == last_keys_.size()) {
-    consume_events();
-  }
-  return UncertainRange{range, make_range_sample(range, std::move(extreme_events))};
 }
 
 void MergeRound::consume_events() {

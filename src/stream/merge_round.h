@@ -24,14 +24,6 @@ class MergeRound {
   [[nodiscard]] std::vector<OverlapMarker::MarkedBatch> merge_next_batches(
       const OverlapMarker& marker);
 
-  struct UncertainRange {
-    RangeEvents& events;  ///< Valid until the next call.
-    EventBatch sample;    ///< For OverlapMarker::skip_uncertain_events().
-  };
-  /// Replaces merge_next_batches() on one thread, if a range is next whose events are all
-  /// uncertain.
-  [[nodiscard]] std::optional<UncertainRange> take_uncertain_range(const OverlapMarker& marker);
-
  private:
   void split_into_ranges(const EventKey& last_key);
   /// Gives each task's sorter the start of its first range.

@@ -312,6 +312,18 @@ Result<> MergeSource::extend_buffer(std::size_t byte_count) {
   return {};
 }
 
+Result<> MergeSource::settle_more_events() {
+  constexpr std::size_t kMaxByteCount = 1024 * kPackedEventCharge;
+  CURLEW_RETURN_IF_ERROR(extend_buffer(
+      std::max(std::min(max_reorder_byte_count_, kMaxByteCount), buffer_.get_byte_count() / 4) +
+      1));
+  if (settled_count_ < packed_.get_count()) {
+    settled_count_ = packed_.get_count();
+    settled_time_ns_ = get_time_ns(settled_count_ - 1);
+  }
+  return {};
+}
+
 void MergeSource::consume_events(std::size_t event_count, std::int64_t merged_time_ns) {
   merged_time_ns_ = merged_time_ns;
   min_time_ns_ = std::max(min_time_ns_, merged_time_ns);

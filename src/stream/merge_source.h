@@ -27,6 +27,9 @@ class MergeSource {
   /// ends the input. Fails only if the scratch file does.
   [[nodiscard]] Result<> extend_buffer(std::size_t byte_count);
 
+  /// As extend_buffer() for about a block, and holds back no decoded event that is settled.
+  [[nodiscard]] Result<> settle_more_events();
+
   /// Removes the first `event_count` settled events. The others are not below `merged_time_ns`, and
   /// an unread one that is has come too late to be merged in order.
   void consume_events(std::size_t event_count, std::int64_t merged_time_ns);

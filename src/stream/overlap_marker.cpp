@@ -229,12 +229,6 @@ Result<> OverlapMarker::add_batches(std::vector<MarkedBatch> batches) {
   return {};
 }
 
-Result<> OverlapMarker::skip_uncertain_events(EventBatch sample, std::size_t event_count) {
-  uncertain_count_ += event_count - sample.events.size();
-  CURLEW_RETURN_IF_ERROR(add_batches({mark_batch(std::move(sample))}));
-  return release_batch(std::nullopt).map([](const auto& /*sample*/) {});
-}
-
 Result<std::optional<EventBatch>> OverlapMarker::release_batch(
     std::optional<std::uint64_t> lookahead_ns) {
   if (held_batches_.empty()) {

@@ -74,15 +74,6 @@ class OverlapMarker {
   [[nodiscard]] Result<std::optional<EventBatch>> release_batch(
       std::optional<std::uint64_t> lookahead_ns);
 
-  /// Adds and releases `event_count` uncertain events, whose extreme interval ends and times are
-  /// those of `sample`. Requires !has_held_batches().
-  [[nodiscard]] Result<> skip_uncertain_events(EventBatch sample, std::size_t event_count);
-
-  [[nodiscard]] bool has_held_batches() const { return !held_batches_.empty(); }
-  [[nodiscard]] const LatestEnds& get_earlier_ends() const { return earlier_events_.intervals; }
-  /// Events whose intervals overlap conflict unless their groups are equal.
-  [[nodiscard]] std::uint32_t get_overlap_group(std::uint32_t source_index) const;
-
   /// Counts the released events only.
   [[nodiscard]] std::uint64_t get_uncertain_count() const { return uncertain_count_; }
 
@@ -97,6 +88,8 @@ class OverlapMarker {
     const std::uint32_t file_index = source_index % StampedEvent::kMaxSourceCount;
     return source_index - file_index + sources_[file_index].clock_index;
   }
+  /// Events whose intervals overlap conflict unless their groups are equal.
+  [[nodiscard]] std::uint32_t get_overlap_group(std::uint32_t source_index) const;
   /// Events with equal times conflict unless their groups are equal.
   [[nodiscard]] std::uint32_t get_tie_group(std::uint32_t source_index) const;
   /// Scans away from `outside`, and marks each event whose interval conflicts with it or with a

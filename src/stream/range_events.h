@@ -33,24 +33,8 @@ struct RangeEvents {
     bool has_id_words;
   };
 
-  struct RunSpan {
-    std::uint32_t first_index;  ///< In `keys`, until they are sorted.
-    std::uint16_t event_count;
-    std::uint16_t last_distances;  ///< The two bytes of its last key.
-  };
-
   [[nodiscard]] static std::size_t get_run_index(SortKey key) {
     return key >> kRunShift & (kMaxRunCount - 1);
-  }
-
-  /// Returns the event of `key`, except that its identifier is unspecified.
-  [[nodiscard]] StampedEvent peek_event(SortKey key) const {
-    if ((key & kUnpackedBit) != 0) {
-      return unpacked_events[get_event_index(key)];
-    }
-    StampedEvent event;
-    expand_key(key, min_time_ns, bases[get_run_index(key)], event);
-    return event;
   }
 
   /// Fills `events`, at most kExpandedCount, from the first of `next_keys`, which continue their
@@ -61,7 +45,6 @@ struct RangeEvents {
   std::span<SortKey> keys;
   std::int64_t min_time_ns = 0;  ///< A packed event's prefix is its time less this.
   std::vector<RunBase> bases;
-  std::vector<RunSpan> spans;  ///< As `bases`.
   std::vector<std::uint64_t> event_ids;
   std::vector<StampedEvent> unpacked_events;
 

@@ -120,9 +120,6 @@ bool RangeSorter::gather_into_keys(SourceCursor& cursor, std::int64_t max_time_n
   }
   run.next_id += (key - first_key) * run.id_step;
   run.next = reinterpret_cast<const std::byte*>(words);
-  range_.spans.push_back({static_cast<std::uint32_t>(gathered_count_),
-                          static_cast<std::uint16_t>(key - first_key),
-                          static_cast<std::uint16_t>(key[-1])});
   gathered_count_ += key - first_key;
   return excess != 0;
 }
@@ -234,7 +231,6 @@ void RangeSorter::gather_range(std::int64_t min_time_ns, const EventKey& last_ke
   const auto [last_ns, last_source_index, last_event_index] = last_key;
   gathered_count_ = 0;
   range_.bases.clear();
-  range_.spans.clear();
   range_.event_ids.clear();
   range_.unpacked_events.clear();
   text_parts_.clear();

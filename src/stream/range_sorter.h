@@ -46,13 +46,10 @@ class RangeSorter {
   /// is before `min_time_ns`. `expected_count` only affects the speed.
   void gather_range(std::int64_t min_time_ns, const EventKey& last_key, std::size_t expected_count);
   void sort_range();
-  [[nodiscard]] RangeEvents& get_range() { return range_; }
 
   [[nodiscard]] bool has_sorted_events() const { return !sorted_keys_.empty(); }
   /// Returns the next `max_count` events of that range, or all of them if one has text.
   [[nodiscard]] EventBatch take_batch(std::size_t max_count);
-  /// For a caller that takes the events from get_range().
-  void skip_sorted_events() { sorted_keys_ = {}; }
 
  private:
   /// Takes the events with times up to `max_time_ns` from the cursors in [first_index, end_index).

@@ -44,6 +44,7 @@ struct Segment {
 /// The columns of one chunk, in their stored order.
 enum Column : std::uint8_t { kFile, kTime, kStatus, kEarliest, kLatest, kEventId, kColumnCount };
 using ChunkColumns = std::array<ColumnValues, kColumnCount>;
+using ColumnBits = std::array<std::uint64_t, kColumnCount>;
 
 // An unsynchronized event has kFirstUnsynchronizedStatus plus its EstimateKind.
 inline constexpr std::uint64_t kUncertainStatus = 0;

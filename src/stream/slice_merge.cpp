@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "stream/block_range.h"
+#include "stream/segment_merge.h"
 #include "stream/slice_revision.h"
 #include "stream/slice_writer.h"
 #include "stream/stamp_merger.h"
@@ -83,19 +84,6 @@ void raise_distances(SliceTotals& totals, const auto& other) {
       std::max(totals.max_latest_distance_ns, other.max_latest_distance_ns);
 }
 
-Result<> write_all_events(StampMerger& merger, SliceWriter& writer) {
-  const StampMerger::RangeConsumer write_range = [&](RangeEvents& range) {
-    return writer.write_uncertain_range(range);
-  };
-  while (true) {
-    CURLEW_ASSIGN_OR_RETURN(const auto batch, merger.read_batch(write_range));
-    if (!batch) {
-      return {};
-    }
-    CURLEW_RETURN_IF_ERROR(writer.write_events(batch->events));
-  }
-}
-
 Result<SliceResult> merge_slice_files(const SliceRequest& request, std::span<const SliceFile> files,
                                       const ByteWriteFunction& write_bytes) {
   std::vector<BlockRange> ranges;
@@ -120,7 +108,7 @@ Result<SliceResult> merge_slice_files(const SliceRequest& request, std::span<con
                          &OverlapMarker::SourceOrder::clock_index);
   SliceWriter writer(files.size(), write_bytes, clock_indices);
   CURLEW_RETURN_IF_ERROR(revision ? revision->write_events(merger, writer)
-                                  : write_all_events(merger, writer));
+                                  : write_segments(merger, request, writer));
   result.inputs.resize(request.inputs.size());
   for (std::size_t index = 0; index < files.size(); ++index) {
     const MergeSource& source = merger.get_sources()[index];
@@ -142,6 +130,11 @@ Result<SliceResult> merge_slice(const SliceRequest& request, const ByteWriteFunc
   if (request.from_ns >= request.to_ns) {
     return make_input_error("from_ns must be below to_ns {}, got {}", request.to_ns,
                             request.from_ns);
+  }
+  if (request.segment_event_count == 0 ||
+      request.segment_event_count > slice_format::kMaxSegmentEventCount) {
+    return make_input_error("segment_event_count must be from 1 to {}, got {}",
+                            slice_format::kMaxSegmentEventCount, request.segment_event_count);
   }
   CURLEW_ASSIGN_OR_RETURN(const auto files, list_slice_files(request));
   const ByteWriteFunction write_and_count = [&](stamp_format::Bytes bytes) {

@@ -3,6 +3,7 @@
 #include <atomic>
 
 #include "stamp_format/block_search.h"
+#include "stream/slice_format.h"
 #include "stream/slice_reader.h"
 
 // Invariant: a slice has the events, the order and the flags of `curlewctl merge --as-served
@@ -55,6 +56,8 @@ struct SliceRequest {
   /// For decoded events. The result does not depend on it. Each busy input also holds one block.
   /// Events that wait for late ones move to TMPDIR.
   std::size_t buffer_byte_count = std::size_t{64} << 20;
+  /// Without `previous`, the events that one thread encodes at a time. Tests use small values.
+  std::size_t segment_event_count = slice_format::kMaxSegmentEventCount;
   /// If set, the merge adds to it the bytes that it writes, at least once for each 2^20 events.
   std::atomic<std::uint64_t>* progress_count = nullptr;
 };

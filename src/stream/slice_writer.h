@@ -2,11 +2,24 @@
 
 #include <memory>
 
-#include "stream/range_events.h"
 #include "stream/segment_gap.h"
 #include "stream/slice_format.h"
 
 namespace curlew {
+
+struct EncodedSegment {
+  /// Keeps the memory.
+  void clear_events();
+  /// `bits` has the bitwise OR of each column. May overwrite the rows after `row_count` with zeros.
+  void append_chunk(slice_format::ChunkColumns& columns, std::size_t row_count,
+                    const slice_format::ColumnBits& bits);
+  /// Completes `entry`, which has its times.
+  void seal_entry(SegmentGapMeter& gap_meter);
+
+  slice_format::Segment entry;
+  SliceTotals totals;  ///< Without the distances.
+  Bytes bytes;
+};
 
 /// Encodes a slice file. Its bytes do not depend on how the events are divided into calls.
 class SliceWriter {
@@ -18,18 +31,14 @@ class SliceWriter {
   /// `events` continue the time order, and have indices below `file_count` and no text.
   [[nodiscard]] Result<> write_events(std::span<const StampedEvent> events);
 
-  /// As write_events() for the events of `range`, whose keys are sorted, with all set to uncertain.
-  /// It expands only those that the previous key of their run does not predict.
-  [[nodiscard]] Result<> write_uncertain_range(RangeEvents& range);
+  /// These two replace write_events(). `event_counts` has an element for each file.
+  [[nodiscard]] Result<> write_segment(const EncodedSegment& segment);
+  void count_file_events(std::span<const std::size_t> event_counts);
 
   /// Sets the event counts in `directory`, writes it, and returns the file's size.
   [[nodiscard]] Result<std::uint64_t> finish_file(SliceDirectory& directory);
 
  private:
-  /// Accounts for `event_count` further rows of the chunk, and finishes what they fill.
-  Result<> commit_rows(std::size_t event_count, std::int64_t first_ns, std::int64_t last_ns);
-  /// Stores the next rows for at most RangeEvents::kExpandedCount `keys`.
-  void store_key_rows(RangeEvents& range, std::span<const SortKey> keys);
   void finish_chunk();
   Result<> finish_segment();
   /// Writes the file's header before its first bytes.
@@ -40,10 +49,8 @@ class SliceWriter {
   SliceTotals totals_;
   std::vector<slice_format::FileState> files_;
   std::vector<slice_format::Segment> segments_;
-  std::vector<std::uint64_t> run_states_;  ///< For each run of the current range.
-  slice_format::Segment segment_;
+  EncodedSegment segment_;
   SegmentGapMeter gap_meter_;
-  Bytes segment_bytes_;
   std::unique_ptr<slice_format::ChunkColumns> columns_;
   std::size_t chunk_event_count_ = 0;
   std::int64_t chunk_start_ns_ = 0;  ///< What the time of its first event is relative to.

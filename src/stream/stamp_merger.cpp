@@ -131,13 +131,13 @@ Result<std::int64_t> StampMerger::sample_time_ns() {
   return time_ns;
 }
 
-Result<std::optional<EventBatch>> StampMerger::read_batch(const RangeConsumer& consume_range) {
+Result<std::optional<EventBatch>> StampMerger::read_batch() {
   while (true) {
     CURLEW_ASSIGN_OR_RETURN(auto batch, marker_.release_batch(lookahead_ns_));
     if (batch || !lookahead_ns_) {
       return batch;
     }
-    CURLEW_RETURN_IF_ERROR(merge_next_batches(consume_range));
+    CURLEW_RETURN_IF_ERROR(merge_next_batches());
   }
 }
 
@@ -153,16 +153,9 @@ Result<> StampMerger::start_round() {
   return {};
 }
 
-Result<> StampMerger::merge_next_batches(const RangeConsumer& consume_range) {
+Result<> StampMerger::merge_next_batches() {
   if (round_.is_finished()) {
     CURLEW_RETURN_IF_ERROR(start_round());
-  }
-  if (auto range =
-          consume_range && lookahead_ns_ ? round_.take_uncertain_range(marker_) : std::nullopt) {
-    CURLEW_RETURN_IF_ERROR(
-        marker_.skip_uncertain_events(std::move(range->sample), range->events.keys.size()));
-    CURLEW_RETURN_IF_ERROR(consume_range(range->events));
-    return check_consistency();
   }
   CURLEW_RETURN_IF_ERROR(marker_.add_batches(lookahead_ns_
                                                  ? round_.merge_next_batches(marker_)

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -23,8 +22,6 @@ namespace curlew {
 /// file. An input with a defect contributes the events before the defect: check list_errors().
 class StampMerger {
  public:
-  using RangeConsumer = std::function<Result<>(RangeEvents& range)>;
-
   [[nodiscard]] static Result<StampMerger> open_files(std::span<const std::string> paths,
                                                       const MergeOptions& options = {});
 
@@ -38,12 +35,7 @@ class StampMerger {
 
   /// Returns the next events, or std::nullopt at the end. Fails if an interval wider than
   /// `options.max_bound` overlaps an event that was already returned as certain.
-  ///
-  /// It may first pass any number of ranges to `consume_range`, if that is given. Their events,
-  /// which precede the result, are all uncertain whatever their flags say. That needs inputs
-  /// without text.
-  [[nodiscard]] Result<std::optional<EventBatch>> read_batch(
-      const RangeConsumer& consume_range = {});
+  [[nodiscard]] Result<std::optional<EventBatch>> read_batch();
 
   /// Decodes the first events of each input, and returns the latest time among them. Precedes
   /// read_batch().
@@ -57,6 +49,9 @@ class StampMerger {
     return shared_->capture_catalog;
   }
   [[nodiscard]] std::span<const MergeSource> get_sources() const { return sources_; }
+  /// For a caller that merges the sources itself, and does not call read_batch().
+  [[nodiscard]] std::span<MergeSource> get_sources() { return sources_; }
+  [[nodiscard]] std::pmr::memory_resource& get_pool() { return *shared_->packed_pool; }
   [[nodiscard]] std::vector<OverlapMarker::SourceOrder> list_source_orders() const;
 
  private:
@@ -70,7 +65,7 @@ class StampMerger {
               const MergeOptions& options);
 
   Result<> start_round();
-  Result<> merge_next_batches(const RangeConsumer& consume_range);
+  Result<> merge_next_batches();
   [[nodiscard]] Result<> check_consistency() const;
 
   std::size_t buffer_byte_count_;

@@ -4,6 +4,7 @@
 #include <cstring>
 #include <numeric>
 
+#include "common/prefetch.h"
 #include "stamp_format/simd_lanes.h"
 
 namespace curlew {
@@ -12,13 +13,11 @@ namespace {
 /// Up to this many events are sorted by comparison.
 constexpr std::size_t kMaxComparedCount = 32;
 
-/// One pass of a stable counting sort, by `bit_count` bits of the prefix from `first_bit` on.
+/// One pass of a stable counting sort, by `bit_count` bits from `first_bit` on.
 class DigitSort {
  public:
   DigitSort(unsigned first_bit, unsigned bit_count, std::uint32_t* offsets)
-      : offsets_(offsets),
-        shift_(kIndexBitCount + first_bit),
-        mask_((SortKey{1} << bit_count) - 1) {
+      : offsets_(offsets), shift_(first_bit), mask_((SortKey{1} << bit_count) - 1) {
     std::fill_n(offsets_, mask_ + 1, 0);
   }
 
@@ -26,7 +25,6 @@ class DigitSort {
 
   /// Requires count_key() for each element of `input`.
   [[gnu::always_inline]] void move_keys(std::span<const SortKey> input, SortKey* output) const {
-    constexpr std::uintptr_t kCacheLineSize = 64;
     const DigitSort sort = *this;  // The stores cannot change a copy.
     std::exclusive_scan(offsets_, offsets_ + mask_ + 1, offsets_, 0U);
 #pragma GCC unroll 4
@@ -34,8 +32,7 @@ class DigitSort {
       SortKey* const target = output + sort.offsets_[key >> sort.shift_ & sort.mask_]++;
       *target = key;
       // Stores complete in order, so their cache misses would not overlap.
-      // NOLINTNEXTLINE(performance-no-int-to-ptr): the address can be past the array's end.
-      __builtin_prefetch(reinterpret_cast<void*>(std::uintptr_t(target) + kCacheLineSize), 1);
+      prefetch_offset(target, kCacheLineSize);
     }
   }
 
@@ -45,37 +42,46 @@ class DigitSort {
   SortKey mask_;
 };
 
-/// Sorts `keys` by their prefixes. The result is in `scratch` if the prefix has only one digit.
-CURLEW_SIMD_CLONES void sort_by_prefix(std::span<SortKey> keys, std::span<SortKey> scratch,
-                                       const TimeScale& scale) {
-  // Each of two digits has at most half of the prefix, rounded up.
-  static_assert(kMaxPrefixBitCount / 2 + 2 <= kMaxDigitBitCount);
+}  // namespace
+
+CURLEW_SIMD_CLONES std::span<SortKey> sort_by_bits(std::span<SortKey> keys,
+                                                   std::span<SortKey> scratch, unsigned first_bit,
+                                                   unsigned bit_count) {
   std::array<std::uint32_t, std::size_t{1} << kMaxDigitBitCount> offsets;
-  const unsigned high_bit_count = scale.bit_count - scale.low_bit_count;
-  const DigitSort high(scale.low_bit_count, high_bit_count, offsets.data());
-  if (scale.low_bit_count == 0) {
+  const unsigned max_digit_bit_count = choose_digit_bit_count(keys.size());
+  while (bit_count > max_digit_bit_count) {
+    // One pass counts two digits, which share `offsets`.
+    const unsigned low_bit_count =
+        std::min({bit_count / 2, max_digit_bit_count, kMaxDigitBitCount - 1});
+    const unsigned high_bit_count =
+        std::min({bit_count - low_bit_count, max_digit_bit_count, kMaxDigitBitCount - 1});
+    const DigitSort low(first_bit, low_bit_count, offsets.data());
+    const DigitSort high(first_bit + low_bit_count, high_bit_count,
+                         &offsets[std::size_t{1} << low_bit_count]);
     for (const SortKey key : keys) {
+      low.count_key(key);
       high.count_key(key);
     }
-    high.move_keys(keys, scratch.data());
-    return;
+    low.move_keys(keys, scratch.data());
+    high.move_keys(scratch, keys.data());
+    first_bit += low_bit_count + high_bit_count;
+    bit_count -= low_bit_count + high_bit_count;
   }
-  const DigitSort low(0, scale.low_bit_count, &offsets[std::size_t{1} << high_bit_count]);
+  if (bit_count == 0) {
+    return keys;
+  }
+  const DigitSort digit(first_bit, bit_count, offsets.data());
   for (const SortKey key : keys) {
-    low.count_key(key);
-    high.count_key(key);
+    digit.count_key(key);
   }
-  low.move_keys(keys, scratch.data());
-  high.move_keys(scratch, keys.data());
+  digit.move_keys(keys, scratch.data());
+  return scratch;
 }
-
-}  // namespace
 
 // NOLINTNEXTLINE(misc-no-recursion): each level consumes at least twelve of the 64 bits of a time.
 std::span<SortKey> sort_keys(std::span<SortKey> keys, std::span<SortKey> scratch,
                              const TimeScale& scale, const TimeFunction& get_event_time_ns) {
-  sort_by_prefix(keys, scratch, scale);
-  if (scale.low_bit_count == 0) {
+  if (sort_by_bits(keys, scratch, kIndexBitCount, scale.bit_count).data() != keys.data()) {
     std::swap(keys, scratch);
   }
   const auto get_time_ns = [&](SortKey key) { return get_event_time_ns(get_event_index(key)); };

@@ -22,16 +22,19 @@ inline constexpr unsigned kMaxDigitBitCount = 15;
   return static_cast<std::uint32_t>(key);
 }
 
+/// Returns the widest digit whose counts `key_count` keys repay.
+[[nodiscard]] inline unsigned choose_digit_bit_count(std::size_t key_count) {
+  return std::clamp(static_cast<unsigned>(std::bit_width(key_count)), 4U, kMaxDigitBitCount);
+}
+
 /// Maps the times of a range to the prefixes that one or two counting passes sort.
 struct TimeScale {
   TimeScale(std::int64_t first_ns, std::int64_t last_ns, std::size_t event_count)
       : min_time_ns(first_ns) {
     const auto span_bit_count =
         static_cast<unsigned>(std::bit_width(get_distance_ns(first_ns, last_ns)));
-    const unsigned digit_bit_count =
-        std::clamp(static_cast<unsigned>(std::bit_width(event_count)), 4U, kMaxDigitBitCount);
+    const unsigned digit_bit_count = choose_digit_bit_count(event_count);
     bit_count = std::min({span_bit_count, 2 * digit_bit_count, kMaxPrefixBitCount});
-    low_bit_count = bit_count <= digit_bit_count ? 0 : bit_count / 2;
     shift = span_bit_count - bit_count;
   }
 
@@ -40,10 +43,14 @@ struct TimeScale {
   }
 
   std::int64_t min_time_ns;
-  unsigned bit_count;      ///< Of a prefix.
-  unsigned low_bit_count;  ///< Of its first digit; 0 if it has only one.
-  unsigned shift;          ///< The bits of a time that the prefix omits.
+  unsigned bit_count;  ///< Of a prefix.
+  unsigned shift;      ///< The bits of a time that the prefix omits.
 };
+
+/// Sorts `keys` stably by their `bit_count` bits from `first_bit` on. Returns `keys` or `scratch`,
+/// whichever has the result. Both have the same size.
+[[nodiscard]] std::span<SortKey> sort_by_bits(std::span<SortKey> keys, std::span<SortKey> scratch,
+                                              unsigned first_bit, unsigned bit_count);
 
 using TimeFunction = std::function<std::int64_t(std::uint32_t event_index)>;
 

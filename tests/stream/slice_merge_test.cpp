@@ -122,6 +122,26 @@ class SliceMergeTest : public testing::TestWithParam<int> {
     return bytes;
   }
 
+  /// Compares `bytes` with a revision of an empty slice, which uses the batch merge's kernel. Then
+  /// compares the events of smaller segments with them.
+  void expect_batch_kernel_result(SliceRequest request, const std::string& bytes) {
+    const std::string empty = merge_to_bytes({.from_ns = request.from_ns, .to_ns = request.to_ns});
+    SliceReader previous = open_slice_bytes(empty).value();
+    request.previous = {{&previous}};
+    EXPECT_TRUE(merge_to_bytes(request) == bytes);
+    request.previous.clear();
+    request.segment_event_count = 1000 + draw_below(40'000);
+    const std::string segmented_bytes = merge_to_bytes(request);
+    std::array readers{open_slice_bytes(bytes).value(), open_slice_bytes(segmented_bytes).value()};
+    EXPECT_EQ(readers[0].get_directory(), readers[1].get_directory());
+    const auto get_fields = [](const StampedEvent& event) {
+      return std::tuple{event.stamp, event.payload, event.get_attribute_bits()};
+    };
+    EXPECT_TRUE(std::ranges::equal(read_remaining_events(readers[0]).value(),
+                                   read_remaining_events(readers[1]).value(), {}, get_fields,
+                                   get_fields));
+  }
+
   void expect_batch_result(const std::string& bytes) {
     std::vector<std::string> paths;
     std::ranges::transform(files, std::back_inserter(paths), &SliceTestFile::path);
@@ -160,6 +180,39 @@ TEST_P(SliceMergeTest, EqualsBatchMerge) {
   request.buffer_byte_count = 1 << 20;
   request.thread_count = 3;
   EXPECT_EQ(merge_to_bytes(request), bytes);
+}
+
+TEST_P(SliceMergeTest, SmallSegmentsEqualBatchMerge) {
+  for (const std::size_t segment_event_count : {1, 2, 7, 30}) {
+    SliceRequest request = make_whole_request();
+    request.segment_event_count = segment_event_count;
+    const std::string bytes = merge_to_bytes(request);
+    expect_batch_result(bytes);
+    request.buffer_byte_count = 1 << 20;
+    request.thread_count = 3;
+    EXPECT_EQ(merge_to_bytes(request), bytes);
+  }
+}
+
+TEST_P(SliceMergeTest, DamageEndsItsInputInAllSegments) {
+  SliceRequest request = make_whole_request();
+  std::string damaged = files[0].bytes;
+  const std::size_t header_size = sizeof(stamp_format::FileHeader);
+  damaged[header_size + draw_below(std::ssize(damaged) - header_size)] ^= 1;
+  request.inputs[0].ranges = {{header_size, damaged.size()}};
+  request.inputs[0].read_range = make_range_reader(damaged);
+  request.segment_event_count = 1 + draw_below(10);
+  request.thread_count = 4;
+  std::string bytes;
+  const SliceResult result = merge_slice(request, make_appender(bytes)).value();
+  request.inputs[0].ranges = {{header_size, result.inputs[0].end_offset}};
+  request.inputs[0].read_range = make_range_reader(files[0].bytes);
+  if (request.inputs[0].last_header.totals.counter_event_count == 0) {
+    request.thread_count = 1;
+    EXPECT_EQ(merge_to_bytes(request), bytes);
+  }
+  SliceReader reader = open_slice_bytes(bytes).value();
+  EXPECT_EQ(read_remaining_events(reader).value().size(), result.directory.totals.event_count);
 }
 
 TEST_P(SliceMergeTest, RevisionsAndJoinsEqualBatchMerge) {
@@ -290,13 +343,14 @@ TEST_P(LargeSliceTest, EqualsStableSort) {
   request.thread_count = 4;
   request.buffer_byte_count = std::size_t{1} << (18 + draw_below(6));
   EXPECT_TRUE(merge_to_bytes(request) == bytes);
+  expect_batch_kernel_result(request, bytes);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, LargeSliceTest, testing::Range(0, 17));
 
 class DenseSliceTest : public SliceMergeTest {};
 
-// One thread encodes an uncertain range from its keys, and several threads mark every event.
+// A few intervals prove that a range is uncertain. The batch merge marks every event.
 TEST_P(DenseSliceTest, DoesNotDependOnThreadCount) {
   SliceRequest request{.from_ns = kSliceOriginNs, .to_ns = TimeSlice::kMaxNs};
   files.assign(3 + draw_below(40), {});
@@ -332,6 +386,7 @@ TEST_P(DenseSliceTest, DoesNotDependOnThreadCount) {
   const std::string bytes = merge_to_bytes(request);
   request.thread_count = 4;
   EXPECT_TRUE(merge_to_bytes(request) == bytes);
+  expect_batch_kernel_result(request, bytes);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, DenseSliceTest, testing::Range(0, 24));
