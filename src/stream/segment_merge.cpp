@@ -13,9 +13,6 @@
 namespace curlew {
 namespace {
 
-/// A decoded event, and its encoded form in this round and in the previous one.
-constexpr std::size_t kSegmentBytesPerEvent = 14;
-
 /// No unsettled event precedes this time and file.
 using Horizon = std::pair<std::int64_t, std::uint32_t>;
 
@@ -154,10 +151,9 @@ class SegmentMerge {
         encoders_(tbb::this_task_arena::max_concurrency()) {
     constexpr std::size_t kMaxSegmentsPerThread = 4;
     round_segment_count_ =
-        encoders_.size() *
-        std::clamp<std::size_t>(request.buffer_byte_count / encoders_.size() /
-                                    (kSegmentBytesPerEvent * segment_event_count_),
-                                1, kMaxSegmentsPerThread);
+        encoders_.size() * std::clamp<std::size_t>(request.buffer_byte_count /
+                                                       kMergeThreadMemorySize / encoders_.size(),
+                                                   1, kMaxSegmentsPerThread);
     for (const OverlapMarker::SourceOrder& order : merger.list_source_orders()) {
       clock_indices_.push_back(order.clock_index);
       round_.clocks.push_back({order.has_ordered_overlaps ? order.clock_index : kUnorderedGroup});

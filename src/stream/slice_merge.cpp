@@ -148,6 +148,30 @@ Result<SliceResult> merge_slice(const SliceRequest& request, const ByteWriteFunc
   });
 }
 
+MergeCost estimate_merge_cost(const SliceRequest& request) {
+  constexpr std::size_t kEncodedEventSize = 2;
+  constexpr std::size_t kDecodedEventSize = 10;  // With the allocator's unused space.
+  constexpr std::size_t kFileStateSize = 4096;
+  MergeCost cost;
+  std::uint64_t event_count = 0;
+  for (const SliceInput& input : request.inputs) {
+    std::uint64_t byte_count = 0;
+    for (const ByteRange& range : input.ranges) {
+      byte_count += range.end_offset - std::min(range.begin_offset, range.end_offset);
+    }
+    event_count += byte_count / kEncodedEventSize;
+    cost.file_memory_size +=
+        kFileStateSize + kDecodedEventSize * std::min(byte_count / kEncodedEventSize,
+                                                      stamp_format::kMaxBlockEventCount);
+  }
+  for (const PreviousRevision& previous : request.previous) {
+    event_count += previous.reader->get_directory().totals.event_count;
+    cost.file_memory_size += kFileStateSize * previous.reader->get_directory().files.size();
+  }
+  cost.segment_count += event_count / slice_format::kMaxSegmentEventCount;
+  return cost;
+}
+
 Result<std::optional<CounterEventRange>> measure_counter_events(const SliceInput& input) {
   const MergeOptions options;
   const std::unique_ptr<StampReader> reader =

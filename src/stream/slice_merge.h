@@ -53,8 +53,8 @@ struct SliceRequest {
   /// With more than one, calls of `read_range` for different inputs can be concurrent. The result
   /// does not depend on it.
   int thread_count = 1;
-  /// For decoded events. The result does not depend on it. Each busy input also holds one block.
-  /// Events that wait for late ones move to TMPDIR.
+  /// The memory beyond MergeCost::file_memory_size, but at least kMergeThreadMemorySize for each
+  /// thread. The result does not depend on it. Events that wait for late ones move to TMPDIR.
   std::size_t buffer_byte_count = std::size_t{64} << 20;
   /// Without `previous`, the events that one thread encodes at a time. Tests use small values.
   std::size_t segment_event_count = slice_format::kMaxSegmentEventCount;
@@ -78,6 +78,17 @@ struct SliceResult {
 /// Several threads may each merge a slice. Fails only if `write_bytes`, `previous` or TMPDIR does.
 [[nodiscard]] Result<SliceResult> merge_slice(const SliceRequest& request,
                                               const ByteWriteFunction& write_bytes);
+
+/// A segment's decoded events, its sort keys, and its bytes in two consecutive rounds.
+inline constexpr std::size_t kMergeThreadMemorySize = std::size_t{18} << 20;
+
+struct MergeCost {
+  std::size_t segment_count = 1;
+  std::size_t file_memory_size = 0;  ///< Each file's state, and its current decoded block.
+};
+
+/// Assumes that the inputs' events have the usual size.
+[[nodiscard]] MergeCost estimate_merge_cost(const SliceRequest& request);
 
 /// Returns how far outside a slice an event of a file with `totals` can affect it.
 [[nodiscard]] constexpr std::uint64_t get_slice_margin_ns(const stamp_format::FileTotals& totals) {
