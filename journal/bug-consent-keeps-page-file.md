@@ -7,5 +7,5 @@
 - **Fix.** The daemon allocates the new file first, and refuses the consent without it. If the replacement still fails, it exits. A
   daemon that starts on a page with a consent and no later answer replaces the file before it answers.
 - **Cost.** `accept-jump` for a backward jump needs 12 KiB in the runtime file system.
-- **Test.** `tests/system/test_directory_faults.py`: `test_backward_consent_is_refused_without_space_for_a_new_page_file` and
+- **Test.** `tests/system/test_backward_consent.py`: `test_backward_consent_is_refused_without_space_for_a_new_page_file` and
   `test_kill_during_a_backward_consent_still_gives_a_new_page_file`.

@@ -9,5 +9,5 @@
 - **Open** for a page that was deleted between two daemons, and for a reader that has changed its root and cannot reach the new file
   (`bug-merge-certain-across-backward-jump.md`). Such a reader cannot tell a consent from a daemon that has lost the order, so it refuses.
   Restarting the application ends it.
-- **Test.** `test_backward_consent_moves_readers_to_a_new_page_file` in `tests/system/test_directory_faults.py`, whose case
+- **Test.** `test_backward_consent_moves_readers_to_a_new_page_file` in `tests/system/test_backward_consent.py`, whose case
   `between_daemons` is the expected failure.

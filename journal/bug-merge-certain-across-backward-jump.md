@@ -5,4 +5,4 @@
 - **Cause.** Stamp files identify their page by its inode, which a backward jump kept.
 - **Fix.** The daemon continues in a new page file. A generation number in the page would not reach the inline read of running programs.
 - **Cost.** Readers find the new file within 250 ms.
-- **Test.** `tests/system/test_directory_faults.py`: `test_backward_consent_moves_readers_to_a_new_page_file`.
+- **Test.** `tests/system/test_backward_consent.py`: `test_backward_consent_moves_readers_to_a_new_page_file`.

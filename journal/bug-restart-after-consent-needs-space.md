@@ -5,4 +5,4 @@
 - **Cause.** The daemon could not tell whether the page's file had been replaced, and always replaced it again.
 - **Fix.** The replacement is due only while the reserved file `clock.new` exists. Its space then suffices.
 - **Cost.** None.
-- **Test.** `test_restart_after_a_backward_consent_needs_no_further_page_file` in `tests/system/test_directory_faults.py`.
+- **Test.** `test_restart_after_a_backward_consent_needs_no_further_page_file` in `tests/system/test_backward_consent.py`.

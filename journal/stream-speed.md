@@ -17,3 +17,9 @@ One run each of 45846d31. The limit counts 12 ns an event for the merge, and 1 n
 | One of two mergers of 4 cores is killed at 45 million events a second | Median 2.2, p99 6.1; 1.0 | | The survivor then used about 90% of its cores. | The takeover waits 3 s, and the survivor has little time to spare for the backlog. |
 
 So the mergers were busy, or waited for one thread or one peer. Each needs less work for an event, and the work must be spread by speed.
+
+## The question for a cluster
+
+One machine has a third of the cores that the sources, mergers and checking readers of 1 billion events a second need, and no network or separate disks.
+Does the live stream hold that rate, from 500 hosts at the fleet's rate, through the power loss of a merger and of a source machine? If it does, does it hold 8 billion?
+The first question gets a run before the speed work, to show which resource ends first, and one after it.

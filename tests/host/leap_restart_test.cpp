@@ -106,41 +106,43 @@ INSTANTIATE_TEST_SUITE_P(Directions, UnsavedDisputeTest,
                          testing::Combine(testing::Values(1, -1), testing::Values(2)));
 
 /// The parameter is `durable_ceiling`.
-class UnsavedCancellationTest : public LeapSecondTest, public testing::WithParamInterface<bool> {};
+class UnsavedCancellationTest : public LeapSecondTest, public testing::WithParamInterface<bool> {
+ protected:
+  void SetUp() override {
+    LeapSecondTest::SetUp();
+    settings.guards.requires_durable_ceiling = GetParam();
+  }
+
+  /// The servers cancel their announcement while the disk is full, and stop with the host.
+  void expect_cancellation_after_restart() {
+    disk.set_fault_mode(sim::DiskFaultMode::kFull);
+    servers.assign(6, {});
+    run_for(5s);
+    kill_host();
+    stop_servers(6);
+    start_host();
+    run_for(1s);
+    EXPECT_FALSE(get_status().pending_leap_time);
+  }
+};
 
 INSTANTIATE_TEST_SUITE_P(DurableCeiling, UnsavedCancellationTest, testing::Bool());
 
 TEST_P(UnsavedCancellationTest, UnsavedCancellationOutlastsARestart) {
-  settings.guards.requires_durable_ceiling = GetParam();
   servers.assign(6, TestServer{announce_insertion});
   start_before_midnight(0);
   run_for(3min - 19s);
-  disk.set_fault_mode(sim::DiskFaultMode::kFull);
-  servers.assign(6, {});
-  run_for(5s);
-  kill_host();
-  stop_servers(6);
-  start_host();
-  run_for(1s);
-  EXPECT_FALSE(get_status().pending_leap_time);
+  expect_cancellation_after_restart();
   run_for(20s);
 }
 
 TEST_P(UnsavedCancellationTest, UnsavedCancellationOfADeletedSecondOutlastsARestart) {
-  settings.guards.requires_durable_ceiling = GetParam();
   servers.assign(6, TestServer{[](ReferenceReading& reading) {
                    reading.leap = LeapIndicator::kDeleteSecond;
                  }});
   start_before_midnight(0);
   run_for(2min);
-  disk.set_fault_mode(sim::DiskFaultMode::kFull);
-  servers.assign(6, {});
-  run_for(5s);
-  kill_host();
-  stop_servers(6);
-  start_host();
-  run_for(1s);
-  EXPECT_FALSE(get_status().pending_leap_time);
+  expect_cancellation_after_restart();
   run_for(1min);
 }
 

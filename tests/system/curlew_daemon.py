@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import os
 import subprocess
 import time
 from collections.abc import Iterator, Sequence
@@ -9,7 +10,7 @@ from pathlib import Path
 from typing import Any
 
 from curlew_server import start_curlew_server
-from programs import run_program, start_program, wait_until
+from programs import build_command, run_program, start_program, wait_until
 
 EXIT_CODES = {
     "serving": 0,
@@ -122,3 +123,13 @@ class Host:
             return answer["time_ns"]
 
         return int(wait_until(read_time, "an answer"))
+
+
+def start_with_injection(
+    host: Host, path: Path, injection: str
+) -> contextlib.AbstractContextManager[subprocess.Popen[str]]:
+    """Starts the daemon, as the direct child, with a fault in its system calls on `path`."""
+    return start_program(
+        *("/usr/bin/strace", "-D", "-f", "-o", os.devnull, "-P", path, f"--inject={injection}"),
+        *build_command("curlewd", "--config", host.config_path),
+    )
