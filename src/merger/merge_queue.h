@@ -27,9 +27,9 @@ class MergeQueue {
   void run_merge(const SliceJob& job, SliceRequest& request, const std::function<void()>& merge);
 
   void set_backlog(std::size_t /*slice_count*/) {}
-  void run_merge(const SliceJob& /*job*/, const std::function<void(int)>& merge) {
-    const std::scoped_lock lock(mutex_);
-    merge(thread_count_);
+  void run_merge(const SliceJob& job, const std::function<void(int)>& merge) {
+    SliceRequest request;
+    run_merge(job, request, [&] { merge(1); });
   }
 
  private:
