@@ -94,15 +94,12 @@ Result<SliceReader> SliceBuilder::open_base(const SliceData& data) const {
 
 Result<std::optional<MergedData>> SliceBuilder::merge_revision(std::span<const MergeBase> bases,
                                                                std::span<NewBlocks> blocks) {
-  // Two batches of blocks, and the merge's own buffer, share the job's memory.
-  const std::size_t buffer_size = context_.max_job_memory_size / 3;
   BlockBuffer buffer(context_, job_);
   CURLEW_RETURN_IF_ERROR(buffer.fetch_blocks(blocks));
   buffer.detect_gone_files(blocks, job_.interval, *context_.absent_files);
   CURLEW_RETURN_IF_ERROR(check_not_cancelled());
   SliceRequest request{.from_ns = job_.interval.begin_ns,
                        .to_ns = job_.interval.end_ns,
-                       .buffer_byte_count = buffer_size,
                        .progress_count = context_.progress_count};
   std::vector<NewBlocks*> input_blocks;
   for (std::size_t index = 0; index < blocks.size(); ++index) {
@@ -145,8 +142,7 @@ Result<std::optional<MergedData>> SliceBuilder::merge_revision(std::span<const M
   CURLEW_ASSIGN_OR_RETURN(TemporaryData output, context_.store->create_temporary_data());
   Result<SliceResult> result;
   phase_times_.finish_phase(JobPhase::kFetch);
-  context_.merge_queue->run_merge(job_, [&](int thread_count) {
-    request.thread_count = thread_count;
+  context_.merge_queue->run_merge(job_, request, [&] {
     phase_times_.finish_phase(JobPhase::kQueue);
     result = merge_slice(request, [&output](stamp_format::Bytes bytes) {
       output.start_writeback();
