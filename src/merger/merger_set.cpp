@@ -1,60 +1,34 @@
 #include "merger/merger_set.h"
 
-#include <fcntl.h>
 #include <libdeflate.h>
 
 #include <algorithm>
-#include <array>
 #include <set>
-#include <thread>
 
 #include "common/duration_text.h"
+#include "merger/range_download.h"
 #include "merger/record_codec.h"
+#include "merger/revision_query.h"
 #include "merger/slice_store.h"
 
 namespace curlew {
 namespace {
 
-constexpr std::chrono::seconds kRecordTimeout{2};
-constexpr std::chrono::seconds kDataPieceTimeout{4};
-constexpr std::size_t kDataPieceSize = std::size_t{4} << 20;
-constexpr std::size_t kConnectionsPerMerger = 8;
+/// A poll waits this long for the paths that it has begun to read, which saves a poll interval.
+constexpr std::chrono::milliseconds kPathStatusWait{2};
+constexpr std::size_t kLocalPieceSize = std::size_t{1} << 20;
 
-HttpRequest make_record_request(std::string url) {
-  return {.url = std::move(url),
-          .deadline = std::chrono::steady_clock::now() + kRecordTimeout,
-          .max_body_size = kMaxStreamRecordSize};
-}
-
+/// `read` has finished.
 template <typename Record>
-Result<std::optional<Record>> decode_response(const Result<HttpResponse>& response,
-                                              const std::string& url) {
-  if (!response) {
-    return make_failure("{}", response.error().message);
+Result<Record> decode_read(MergerRead& read) {
+  const MergerRead::Contents& contents = read.get_contents();
+  if (!contents) {
+    return tl::unexpected(contents.error());
   }
-  if (response->status == 404) {
-    return std::nullopt;
+  if (!*contents) {
+    return make_failure("{} does not exist", read.get_name());
   }
-  if (response->status != 200) {
-    return make_failure("{}: HTTP status {}", url, response->status);
-  }
-  return decode_stream_record<Record>(view_as_bytes(response->body), url);
-}
-
-Result<std::string> copy_checked_data(const std::string& name, const SliceData& data,
-                                      const RangeReadFunction& read_range,
-                                      const ByteWriteFunction& write_bytes) {
-  std::vector<std::byte> buffer(std::min<std::uint64_t>(data.size, kDataPieceSize));
-  std::uint32_t checksum = 0;
-  for (std::uint64_t offset = 0; offset < data.size; offset += buffer.size()) {
-    buffer.resize(std::min<std::uint64_t>(buffer.size(), data.size - offset));
-    if (const Result<> result = read_range(offset, buffer); !result) {
-      return result.error().message;
-    }
-    checksum = libdeflate_crc32(checksum, buffer.data(), buffer.size());
-    CURLEW_RETURN_IF_ERROR(write_bytes(buffer));
-  }
-  return checksum == data.checksum ? "" : name + " has a wrong checksum";
+  return decode_stream_record<Record>(view_as_bytes(**contents), read.get_name());
 }
 
 }  // namespace
@@ -63,80 +37,101 @@ Result<std::unique_ptr<MergerSet>> MergerSet::create(const std::vector<std::stri
                                                      const HttpCredentials& credentials,
                                                      std::optional<std::size_t> own_index) {
   std::unique_ptr<MergerSet> set(new MergerSet);
+  set->reads_settings_ = own_index.has_value();
   std::set<std::string> known_locations;
   for (const std::string& location : locations) {
-    const Merger merger{.location = location.ends_with('/') ? location : location + '/',
-                        .is_remote = location.find("://") != std::string::npos,
-                        .is_own = own_index == set->mergers_.size()};
-    if (merger.is_remote) {
-      CURLEW_RETURN_IF_ERROR(check_http_url(location, credentials));
-    }
-    if (location.empty() || !known_locations.insert(merger.location).second) {
+    CURLEW_ASSIGN_OR_RETURN(
+        auto transport,
+        MergerTransport::create(location.ends_with('/') ? location : location + '/', credentials));
+    if (location.empty() || !known_locations.insert(transport->get_location()).second) {
       return make_input_error("--merger \"{}\" is empty or is given twice", location);
     }
-    set->mergers_.push_back(merger);
+    set->mergers_.push_back(
+        {.transport = std::move(transport), .is_own = own_index == set->mergers_.size()});
   }
-  const std::size_t connection_count = kConnectionsPerMerger * (locations.size() + 1);
-  CURLEW_ASSIGN_OR_RETURN(set->client_,
-                          HttpClient::create(credentials, connection_count, connection_count));
+  CURLEW_RETURN_IF_ERROR(check_tls_files(credentials));
   return set;
 }
 
-void MergerSet::set_status(Merger& merger, Result<std::optional<MergerStatus>> status) {
+void MergerSet::collect_status(Merger& merger) {
+  if (!merger.read || !merger.read->has_finished()) {
+    return;
+  }
+  MergerRead read = *std::exchange(merger.read, std::nullopt);
+  if (merger.next_status) {
+    merger.settings = decode_read<StreamSettings>(read);
+    merger.status = *std::exchange(merger.next_status, std::nullopt);
+    return;
+  }
+  merger.has_run = !read.get_contents() || read.get_contents()->has_value();
+  Status status = decode_read<MergerStatus>(read);
+  const bool has_settings = status && merger.status && merger.settings && *merger.settings &&
+                            status->run_id == merger.status->run_id &&
+                            status->settings_count == merger.status->settings_count;
+  if (status && reads_settings_ && !has_settings) {
+    merger.next_status = std::move(*status);
+    merger.read = merger.transport->start_record_read(kSettingsFileName, status_signal_);
+    return;
+  }
+  merger.status = std::move(status);
+}
+
+std::vector<MergerSet::Merger*> MergerSet::start_status_reads() {
+  std::vector<Merger*> started_mergers;
   const std::scoped_lock lock(mutex_);
-  merger.has_request = false;
-  merger.has_run = !status || status->has_value();
-  if (!status) {
-    merger.status = tl::unexpected(status.error());
-  } else if (!*status) {
-    merger.status = make_failure("{}{} does not exist", merger.location, kStatusFileName);
-  } else {
-    merger.status = std::move(**status);
+  for (Merger& merger : mergers_) {
+    collect_status(merger);
+    if (!merger.is_own && !merger.read) {
+      merger.read = merger.transport->start_record_read(kStatusFileName, status_signal_);
+      started_mergers.push_back(&merger);
+    }
+  }
+  return started_mergers;
+}
+
+void MergerSet::wait_for_statuses(std::span<Merger* const> mergers, SteadyTime deadline) {
+  while (true) {
+    bool has_read = false;
+    for (const std::scoped_lock lock(mutex_); Merger* const merger : mergers) {
+      collect_status(*merger);
+      has_read = has_read || merger->read;
+    }
+    if (!has_read || std::chrono::steady_clock::now() >= deadline) {
+      return;
+    }
+    status_signal_->wait_for_read(deadline);
   }
 }
 
 std::vector<MergerSet::Status> MergerSet::get_statuses(std::optional<SliceGrid> grid) {
   std::vector<Status> statuses;
   const std::scoped_lock lock(mutex_);
-  for (Merger& merger : mergers_) {
+  for (const Merger& merger : mergers_) {
     if (merger.status && grid && merger.status->grid != *grid) {
-      merger.status = make_input_error("{} has slices of {}, not of {}", merger.location,
-                                       format_duration(Duration{merger.status->grid.length_ns}),
-                                       format_duration(Duration{grid->length_ns}));
+      statuses.emplace_back(
+          make_input_error("{} has slices of {}, not of {}", merger.transport->get_location(),
+                           format_duration(Duration{merger.status->grid.length_ns}),
+                           format_duration(Duration{grid->length_ns})));
+    } else {
+      statuses.push_back(merger.status);
     }
-    statuses.push_back(merger.status);
   }
   return statuses;
 }
 
 std::vector<MergerSet::Status> MergerSet::poll_statuses(std::optional<SliceGrid> grid) {
-  for (Merger& merger : mergers_) {
-    if (const std::scoped_lock lock(mutex_);
-        merger.is_own || std::exchange(merger.has_request, true)) {
-      continue;
-    }
-    const std::string name = merger.location + std::string(kStatusFileName);
-    if (merger.is_remote) {
-      client_->start_request(make_record_request(name),
-                             [this, &merger, name](const Result<HttpResponse>& response) {
-                               set_status(merger, decode_response<MergerStatus>(response, name));
-                             });
-    } else {
-      set_status(merger, read_stream_record<MergerStatus>(name));
-    }
-  }
+  std::vector<Merger*> mergers = start_status_reads();
+  std::erase_if(mergers, [](const Merger* merger) { return merger->transport->is_remote(); });
+  wait_for_statuses(mergers, std::chrono::steady_clock::now() + kPathStatusWait);
   return get_statuses(grid);
 }
 
 std::vector<MergerSet::Status> MergerSet::fetch_statuses(std::optional<SliceGrid> grid) {
-  std::ignore = poll_statuses(grid);
-  const auto has_request = [this] {
-    const std::scoped_lock lock(mutex_);
-    return std::ranges::any_of(mergers_, &Merger::has_request);
-  };
-  while (has_request()) {
-    std::this_thread::sleep_for(std::chrono::milliseconds{2});
-  }
+  start_status_reads();
+  std::vector<Merger*> mergers;
+  std::ranges::transform(mergers_, std::back_inserter(mergers),
+                         [](Merger& merger) { return &merger; });
+  wait_for_statuses(mergers, SteadyTime::max());
   return get_statuses(grid);
 }
 
@@ -147,20 +142,19 @@ bool MergerSet::has_run(std::size_t merger_index) {
 
 template <typename Record>
 Result<Record> MergerSet::fetch_record(std::size_t merger_index, std::string_view file_name) {
-  const Merger& merger = mergers_[merger_index];
-  const std::string name = merger.location + std::string(file_name);
-  CURLEW_ASSIGN_OR_RETURN(
-      auto record,
-      merger.is_remote
-          ? decode_response<Record>(client_->run_requests({make_record_request(name)})[0], name)
-          : read_stream_record<Record>(name));
-  if (!record) {
-    return make_failure("{} does not exist", name);
+  const auto signal = std::make_shared<ReadSignal>();
+  MergerRead read = get_transport(merger_index).start_record_read(file_name, signal);
+  while (!read.has_finished()) {
+    signal->wait_for_read();
   }
-  return std::move(*record);
+  return decode_read<Record>(read);
 }
 
 Result<StreamSettings> MergerSet::fetch_settings(std::size_t merger_index) {
+  if (const std::scoped_lock lock(mutex_);
+      mergers_[merger_index].status && mergers_[merger_index].settings) {
+    return *mergers_[merger_index].settings;
+  }
   return fetch_record<StreamSettings>(merger_index, kSettingsFileName);
 }
 
@@ -168,96 +162,82 @@ Result<StreamObservations> MergerSet::fetch_observations(std::size_t merger_inde
   return fetch_record<StreamObservations>(merger_index, kObservationsFileName);
 }
 
-RevisionList MergerSet::fetch_revisions(std::int64_t slice_index, SliceGrid grid) {
-  const std::string name = get_manifest_name(slice_index);
-  std::vector<std::size_t> indexes;
-  std::vector<HttpRequest> requests;
-  {
-    const std::scoped_lock lock(mutex_);
-    for (std::size_t index = 0; index < mergers_.size(); ++index) {
-      if (const Merger& merger = mergers_[index]; merger.status && merger.status->grid == grid) {
-        indexes.push_back(index);
-        if (merger.is_remote) {
-          requests.push_back(make_record_request(merger.location + name));
-        }
-      }
-    }
+std::vector<MergerTransport*> MergerSet::list_reachable_mergers(SliceGrid grid) {
+  std::vector<MergerTransport*> transports;
+  const std::scoped_lock lock(mutex_);
+  for (const Merger& merger : mergers_) {
+    transports.push_back(merger.status && merger.status->grid == grid ? merger.transport.get()
+                                                                      : nullptr);
   }
-  const std::vector<Result<HttpResponse>> responses = client_->run_requests(std::move(requests));
-  auto response = responses.begin();
-  RevisionList list;
-  for (const std::size_t index : indexes) {
-    const std::string path = mergers_[index].location + name;
-    auto manifest = mergers_[index].is_remote ? decode_response<SliceManifest>(*response++, path)
-                                              : read_stream_record<SliceManifest>(path);
-    if (!manifest) {
-      list.has_failure = list.has_failure || manifest.error().kind == ErrorKind::kFailure;
-      list.warnings.push_back(manifest.error().message);
-    } else if (*manifest && (*manifest)->interval != grid.get_interval(slice_index)) {
-      list.warnings.push_back(path + " is that of another slice");
-    } else if (*manifest) {
-      list.revisions.push_back({.merger_index = index, .manifest = std::move(**manifest)});
-    }
-  }
-  return list;
+  return transports;
 }
 
-Result<> MergerSet::fetch_range(const std::string& url, std::uint64_t offset,
-                                std::span<std::byte> bytes) {
-  auto responses =
-      client_->run_requests({{.url = url,
-                              .deadline = std::chrono::steady_clock::now() + kDataPieceTimeout,
-                              .range_destination = bytes,
-                              .range_offset = offset}});
-  CURLEW_ASSIGN_OR_RETURN(const HttpResponse response, std::move(responses.front()));
-  if (response.status != 206) {
-    return make_failure("{}: HTTP status {}", url, response.status);
+RevisionList MergerSet::fetch_revisions(std::int64_t slice_index, SliceGrid grid,
+                                        SlowMergers slow_mergers) {
+  const auto signal = std::make_shared<ReadSignal>();
+  RevisionQuery query(slice_index, grid, signal);
+  query.request_manifests(list_reachable_mergers(grid));
+  for (query.advance_reads(); query.count_outstanding_answers() != 0; query.advance_reads()) {
+    if (!query.awaits_responsive_merger() &&
+        (slow_mergers == SlowMergers::kSkip ||
+         (slow_mergers == SlowMergers::kSkipIfFound && query.has_manifest()))) {
+      break;
+    }
+    signal->wait_for_read();
   }
-  return {};
+  return query.list_revisions();
 }
 
-Result<std::string> MergerSet::download_data(std::int64_t slice_index,
-                                             const StoredRevision& revision,
+Result<std::string> MergerSet::download_data(std::int64_t slice_index, std::size_t merger_index,
+                                             const SliceData& data,
                                              const ByteWriteFunction& write_bytes) {
-  const Merger& merger = mergers_[revision.merger_index];
-  const std::string name = merger.location + get_data_name(slice_index, revision.manifest.data);
-  if (merger.is_remote) {
-    return copy_checked_data(name, revision.manifest.data,
-                             std::bind_front(&MergerSet::fetch_range, this, name), write_bytes);
-  }
-  const Result<FileDescriptor> file = open_file(name, O_RDONLY);
-  if (!file) {
-    return file.error().message;
-  }
-  const auto read_range = [&](std::uint64_t offset, std::span<std::byte> bytes) {
-    return read_exactly(*file, offset, bytes, name);
-  };
-  return copy_checked_data(name, revision.manifest.data, read_range, write_bytes);
+  const DownloadRequest request{.mergers = {&get_transport(merger_index)},
+                                .name = get_data_name(slice_index, data),
+                                .end_offset = data.size};
+  std::uint32_t checksum = 0;
+  CURLEW_ASSIGN_OR_RETURN(std::string problem,
+                          download_range(request, [&](stamp_format::Bytes bytes) {
+                            checksum = libdeflate_crc32(checksum, bytes.data(), bytes.size());
+                            return write_bytes(bytes);
+                          }));
+  return problem.empty() && checksum != data.checksum
+             ? request.mergers[0]->get_location() + request.name + " has a wrong checksum"
+             : problem;
 }
 
-Result<> MergerSet::check_data_size(std::int64_t slice_index, const StoredRevision& revision) {
-  const Merger& merger = mergers_[revision.merger_index];
-  const SliceData& data = revision.manifest.data;
-  const std::string name = merger.location + get_data_name(slice_index, data);
-  std::array<std::byte, 1> last_byte{};
-  if (merger.is_remote) {
-    return fetch_range(name, data.size - 1, last_byte);
+Result<> MergerSet::check_data_size(std::int64_t slice_index, std::size_t merger_index,
+                                    const SliceData& data) {
+  CURLEW_ASSIGN_OR_RETURN(const std::string problem,
+                          download_range({.mergers = {&get_transport(merger_index)},
+                                          .name = get_data_name(slice_index, data),
+                                          .begin_offset = data.size - 1,
+                                          .end_offset = data.size},
+                                         [](stamp_format::Bytes) { return Result<>{}; }));
+  return problem.empty() ? Result<>{} : make_failure("{}", problem);
+}
+
+void MergerSet::cancel_reads() {
+  for (const Merger& merger : mergers_) {
+    merger.transport->cancel_reads();
   }
-  CURLEW_ASSIGN_OR_RETURN(const FileDescriptor file, open_file(name, O_RDONLY));
-  return read_exactly(file, data.size - 1, last_byte, name);
 }
 
 Result<std::string> read_data_file(const FileDescriptor& file, const std::filesystem::path& path,
                                    const SliceData& data, const ByteWriteFunction& write_bytes) {
-  Result<> last_read;
-  const auto read_range = [&](std::uint64_t offset, std::span<std::byte> bytes) {
-    return last_read = read_exactly(file, offset, bytes, path);
-  };
-  Result<std::string> problem = copy_checked_data(path, data, read_range, write_bytes);
-  if (!last_read && last_read.error().kind == ErrorKind::kFailure) {
-    return tl::unexpected(last_read.error());
+  std::vector<std::byte> buffer(std::min<std::uint64_t>(data.size, kLocalPieceSize));
+  std::uint32_t checksum = 0;
+  for (std::uint64_t offset = 0; offset < data.size; offset += buffer.size()) {
+    buffer.resize(std::min<std::uint64_t>(buffer.size(), data.size - offset));
+    if (const Result<> result = read_exactly(file, offset, buffer, path); !result) {
+      if (result.error().kind == ErrorKind::kFailure) {
+        return tl::unexpected(result.error());
+      }
+      return result.error().message;
+    }
+    checksum = libdeflate_crc32(checksum, buffer.data(), buffer.size());
+    CURLEW_RETURN_IF_ERROR(write_bytes(buffer));
   }
-  return problem;
+  return checksum == data.checksum ? "" : path.string() + " has a wrong checksum";
 }
 
 }  // namespace curlew

@@ -7,11 +7,18 @@
 #include <vector>
 
 #include "merger/merger_status.h"
+#include "merger/merger_transport.h"
 #include "merger/slice_update.h"
 #include "platform/file_descriptor.h"
-#include "platform/http/http_client.h"
 
 namespace curlew {
+
+/// Whether a caller waits for the manifest of a merger that is slow (see RevisionQuery).
+enum class SlowMergers : std::uint8_t {
+  kAwait,
+  kSkipIfFound,  ///< Only until any merger has answered with a manifest.
+  kSkip,
+};
 
 /// Reads the mergers' output directories, each of which is a path or a URL. Thread-safe.
 class MergerSet {
@@ -28,49 +35,74 @@ class MergerSet {
   [[nodiscard]] std::vector<Status> poll_statuses(std::optional<SliceGrid> grid);
   /// The same, but waits for the answers.
   [[nodiscard]] std::vector<Status> fetch_statuses(std::optional<SliceGrid> grid);
-  /// Returns the latest results without a request.
+  /// Returns the results of the last of those calls.
   [[nodiscard]] std::vector<Status> get_statuses(std::optional<SliceGrid> grid);
 
   /// Returns false if the latest answer of the merger's location is that it has no status.
   [[nodiscard]] bool has_run(std::size_t merger_index);
 
+  /// With an `own_index`, a status is returned only once the settings that it announces have been
+  /// read. This then returns them without a wait.
   [[nodiscard]] Result<StreamSettings> fetch_settings(std::size_t merger_index);
   [[nodiscard]] Result<StreamObservations> fetch_observations(std::size_t merger_index);
 
-  /// Asks the mergers whose latest status is not an error.
-  [[nodiscard]] RevisionList fetch_revisions(std::int64_t slice_index, SliceGrid grid);
+  /// Has null for each merger whose latest status is an error or has another grid.
+  [[nodiscard]] std::vector<MergerTransport*> list_reachable_mergers(SliceGrid grid);
+  [[nodiscard]] MergerTransport& get_transport(std::size_t merger_index) {
+    return *mergers_[merger_index].transport;
+  }
+
+  /// Asks the reachable mergers. One that is skipped sets `has_failure`, without a warning.
+  [[nodiscard]] RevisionList fetch_revisions(std::int64_t slice_index, SliceGrid grid,
+                                             SlowMergers slow_mergers = SlowMergers::kAwait);
 
   /// Passes the data to `write_bytes`, and returns why it is not whole or has a wrong checksum, or
   /// an empty string. An error is that of `write_bytes`.
   [[nodiscard]] Result<std::string> download_data(std::int64_t slice_index,
-                                                  const StoredRevision& revision,
+                                                  std::size_t merger_index, const SliceData& data,
                                                   const ByteWriteFunction& write_bytes);
+  [[nodiscard]] Result<std::string> download_data(std::int64_t slice_index,
+                                                  const StoredRevision& revision,
+                                                  const ByteWriteFunction& write_bytes) {
+    return download_data(slice_index, revision.merger_index, revision.manifest.data, write_bytes);
+  }
 
-  /// Fails unless the merger serves the last byte of the revision's data.
-  [[nodiscard]] Result<> check_data_size(std::int64_t slice_index, const StoredRevision& revision);
+  /// Fails unless the merger serves the last byte of `data`.
+  [[nodiscard]] Result<> check_data_size(std::int64_t slice_index, std::size_t merger_index,
+                                         const SliceData& data);
+  [[nodiscard]] Result<> check_data_size(std::int64_t slice_index, const StoredRevision& revision) {
+    return check_data_size(slice_index, revision.merger_index, revision.manifest.data);
+  }
+
+  /// Fails the running reads and all later ones, so that every call returns soon.
+  void cancel_reads();
 
  private:
   struct Merger {
-    std::string location;  ///< Ends with a slash.
-    bool is_remote = false;
+    std::unique_ptr<MergerTransport> transport;
     bool is_own = false;
-    bool has_request = false;
     bool has_run = true;
     Status status = make_failure("no status yet");
+    std::optional<MergerRead> read;  ///< Of the status, or of the settings of `next_status`.
+    std::optional<MergerStatus> next_status;
+    std::optional<Result<StreamSettings>> settings;  ///< Those of `status`.
   };
 
   MergerSet() = default;
 
   template <typename Record>
   [[nodiscard]] Result<Record> fetch_record(std::size_t merger_index, std::string_view file_name);
-  void set_status(Merger& merger, Result<std::optional<MergerStatus>> status);
-  /// Fills `bytes` from `offset` of the file at `url`.
-  [[nodiscard]] Result<> fetch_range(const std::string& url, std::uint64_t offset,
-                                     std::span<std::byte> bytes);
+  /// Returns the mergers for which it has started a read.
+  std::vector<Merger*> start_status_reads();
+  /// Returns once none of `mergers` has a read, or at `deadline`.
+  void wait_for_statuses(std::span<Merger* const> mergers, SteadyTime deadline);
+  /// Requires `mutex_`.
+  void collect_status(Merger& merger);
 
+  bool reads_settings_ = false;
+  std::shared_ptr<ReadSignal> status_signal_ = std::make_shared<ReadSignal>();
   std::mutex mutex_;
   std::vector<Merger> mergers_;
-  std::unique_ptr<HttpClient> client_;  ///< Last, because its callbacks use the other members.
 };
 
 /// Passes this merger's own `file` to `write_bytes`, and returns how it is damaged, or an empty

@@ -4,8 +4,6 @@
 #include <thread>
 
 #include "common/time_text.h"
-#include "merger/slice_store.h"
-#include "platform/scratch_file.h"
 
 namespace curlew {
 namespace {
@@ -16,6 +14,13 @@ constexpr std::chrono::milliseconds kStatusPollInterval{20};
 constexpr std::chrono::milliseconds kSliceRetryInterval{500};
 constexpr std::chrono::seconds kStartTimeout{10};
 constexpr std::chrono::seconds kWaitWarningInterval{10};
+constexpr std::int64_t kMaxWindowSize = 16;
+/// Of the manifests in a window together, which limits its memory.
+constexpr std::int64_t kMaxWindowSourceCount = 32'768;
+/// Includes the returned slices that wait only for a slow merger's manifest.
+constexpr std::size_t kMaxActiveSliceCount = 128;
+/// Two downloads may exceed it, so that one overlaps the decoding of the other.
+constexpr std::uint64_t kMaxPrefetchSize = std::uint64_t{32} << 20;
 
 std::string format_slice_start(SliceGrid grid, std::int64_t slice_index) {
   return format_time(UnixTime{Duration{grid.get_interval(slice_index).begin_ns}});
@@ -58,7 +63,7 @@ Result<StreamFollower> StreamFollower::open_stream(FollowerOptions options) {
     from_ns = start.grid.get_interval(first_slice).begin_ns;
   }
   follower.slices_ = start.grid.get_slices({from_ns, options.to_ns});
-  follower.next_slice_ = follower.slices_.begin;
+  follower.next_slice_ = follower.window_end_ = follower.slices_.begin;
   follower.statuses_.resize(options.merger_locations.size());
   follower.warning_time_ = SteadyClock::now() + kWaitWarningInterval;
   follower.options_ = std::move(options);
@@ -86,32 +91,50 @@ Result<> StreamFollower::poll_changes() {
   if (now < poll_time_) {
     return {};
   }
+  // After a long pause of the caller, the statuses are as old as the prefetched manifests.
+  if (now > poll_time_ + kSliceRetryInterval) {
+    changed_slices_.insert_range({next_slice_, std::min(next_slice_ + 1, window_end_)});
+  }
   poll_time_ = now + kStatusPollInterval;
-  const SliceRange limits{slices_.begin, std::min(next_slice_ + 1, slices_.end)};
-  if (now >= retry_time_) {
+  if (now >= retry_time_ && (next_slice_ < slices_.end || !pending_slices_.empty())) {
     retry_time_ = now + kSliceRetryInterval;
-    retried_slices_.insert_range({next_slice_, limits.end});
-    if (!pending_slices_.empty()) {
-      const std::int64_t oldest_slice = pending_slices_.begin()->first;
-      retried_slices_.insert_range({oldest_slice, oldest_slice + 1});
-    }
-    retried_slices_.move_prefix(kStreamLimit, changed_slices_);
+    queue_retries();
   }
   std::vector<MergerSet::Status> statuses = mergers_->poll_statuses(grid_);
   quorum_.observe_statuses(statuses, now);
   auto previous = statuses_.begin();
   for (MergerSet::Status& status : statuses) {
     if (status) {
-      status->list_changes(*previous, changed_slices_, limits);
+      status->list_changes(*previous, changed_slices_, {slices_.begin, window_end_});
     }
     *previous++ = status ? std::optional(std::move(*status)) : std::nullopt;
   }
+  return check_expired_slices();
+}
+
+void StreamFollower::queue_retries() {
+  retried_slices_.insert_range({next_slice_, std::min(next_slice_ + 1, window_end_)});
+  if (!pending_slices_.empty()) {
+    const std::int64_t oldest_slice = pending_slices_.begin()->first;
+    retried_slices_.insert_range({oldest_slice, oldest_slice + 1});
+  }
+  // A further request would keep a slow merger's answer outstanding for ever.
+  for (const auto& [index, active] : active_slices_) {
+    if (active.query.count_outstanding_answers() != 0) {
+      retried_slices_.erase_range({index, index + 1});
+    }
+  }
+  retried_slices_.move_prefix(kStreamLimit, changed_slices_);
+}
+
+Result<> StreamFollower::check_expired_slices() {
   const std::int64_t first_slice = quorum_.find_first_slice().value_or(slices_.begin);
   while (!pending_slices_.empty() &&
          pending_slices_.begin()->first < std::min(first_slice, next_slice_)) {
     options_.log_message(
         fmt::format("the slice from {} has expired before its revision could be read",
                     format_slice_start(grid_, pending_slices_.begin()->first)));
+    active_slices_.erase(pending_slices_.begin()->first);
     pending_slices_.erase(pending_slices_.begin());
     has_missed_revision_ = true;
   }
@@ -124,27 +147,116 @@ Result<> StreamFollower::poll_changes() {
 }
 
 Result<std::optional<FollowedSlice>> StreamFollower::read_slice() {
+  consumer_check_time_ = SteadyClock::now() + kSliceRetryInterval;
   while (true) {
     CURLEW_RETURN_IF_ERROR(poll_changes());
-    if (changed_slices_.is_empty()) {
-      if (next_slice_ >= slices_.end && pending_slices_.empty()) {
-        CURLEW_RETURN_IF_ERROR(check_revisions());
-        return std::nullopt;
-      }
-      std::this_thread::sleep_until(poll_time_);
+    CURLEW_RETURN_IF_ERROR(advance_queries());
+    start_queries();
+    CURLEW_RETURN_IF_ERROR(advance_downloads({slices_.begin, next_slice_}));
+    CURLEW_RETURN_IF_ERROR(advance_downloads({next_slice_, slices_.end}));
+    if (const std::optional<std::int64_t> slice_index = choose_loaded_slice()) {
+      return take_slice(*slice_index);
+    }
+    if (next_slice_ >= slices_.end && changed_slices_.is_empty() && active_slices_.empty() &&
+        pending_slices_.empty()) {
+      CURLEW_RETURN_IF_ERROR(check_revisions());
+      return std::nullopt;
+    }
+    if (options_.check_consumer && SteadyClock::now() >= consumer_check_time_) {
+      consumer_check_time_ = SteadyClock::now() + kSliceRetryInterval;
+      CURLEW_RETURN_IF_ERROR(options_.check_consumer());
+    }
+    signal_->wait_for_read(poll_time_);
+  }
+}
+
+void StreamFollower::start_queries() {
+  if (const std::int64_t end = std::min(next_slice_ + window_size_, slices_.end);
+      end > window_end_ && active_slices_.size() < kMaxActiveSliceCount) {
+    changed_slices_.insert_range({std::exchange(window_end_, end), end});
+  }
+  const auto& ranges = changed_slices_.get_ranges();
+  while (!ranges.empty() && ranges.rbegin()->second > next_slice_) {
+    start_query(ranges.rbegin()->second - 1);
+  }
+  std::int64_t revision_count = std::ranges::count_if(active_slices_, [this](const auto& entry) {
+    return entry.first < next_slice_ &&
+           (!entry.second.is_examined || entry.second.loader.has_revision());
+  });
+  for (; !ranges.empty() && (active_slices_.contains(ranges.begin()->first) ||
+                             (revision_count < window_size_ &&
+                              active_slices_.size() < kMaxActiveSliceCount - kMaxWindowSize));
+       ++revision_count) {
+    start_query(ranges.begin()->first);
+  }
+}
+
+void StreamFollower::start_query(std::int64_t slice_index) {
+  changed_slices_.erase_range({slice_index, slice_index + 1});
+  auto position = active_slices_.find(slice_index);
+  if (position == active_slices_.end()) {
+    position = active_slices_.emplace_hint(
+        position, slice_index,
+        ActiveSlice{{slice_index, grid_, signal_}, {*mergers_, slice_index, signal_}});
+  }
+  ActiveSlice& active = position->second;
+  active.query.request_manifests(mergers_->list_reachable_mergers(grid_));
+  active.query.advance_reads();
+  active.is_examined = false;
+}
+
+Result<> StreamFollower::advance_queries() {
+  for (auto position = active_slices_.begin(); position != active_slices_.end();) {
+    auto& [index, active] = *position;
+    active.is_examined = !active.query.advance_reads() && active.is_examined;
+    if (!active.is_examined && !active.query.awaits_responsive_merger()) {
+      CURLEW_RETURN_IF_ERROR(examine_slice(index, active));
+    }
+    // The quorum announces whatever it later copies from a slow merger that was not asked.
+    const bool is_idle = index < next_slice_ && active.is_examined &&
+                         !active.loader.has_revision() &&
+                         (active.needs_answers ? active.query.count_outstanding_answers() == 0
+                                               : !active.query.has_running_read());
+    position = is_idle ? active_slices_.erase(position) : std::next(position);
+  }
+  return {};
+}
+
+Result<> StreamFollower::advance_downloads(SliceRange slices) {
+  std::size_t download_count = 0;
+  std::uint64_t download_size = 0;
+  for (auto& [index, active] : std::ranges::subrange(active_slices_.lower_bound(slices.begin),
+                                                     active_slices_.lower_bound(slices.end))) {
+    if (!active.loader.has_revision()) {
       continue;
     }
-    // The next slice is the highest. Taking turns lets neither it nor the revisions wait long.
-    prefers_revision_ = !prefers_revision_;
-    const auto& ranges = changed_slices_.get_ranges();
-    const std::int64_t slice_index =
-        prefers_revision_ ? ranges.begin()->first : ranges.rbegin()->second - 1;
-    changed_slices_.erase_range({slice_index, slice_index + 1});
-    CURLEW_ASSIGN_OR_RETURN(std::optional<FollowedSlice> slice, examine_slice(slice_index));
-    if (slice) {
-      return slice;
+    download_size += active.loader.get_download_size();
+    if (++download_count > 2 && download_size > kMaxPrefetchSize) {
+      break;
+    }
+    if (!active.is_loaded) {
+      CURLEW_ASSIGN_OR_RETURN(active.is_loaded, active.loader.advance_downloads(active.warnings));
+    }
+    if (!active.loader.has_revision()) {
+      retried_slices_.insert_range({index, index + 1});
+      explain_wait(index, {}, active.warnings);
     }
   }
+  return {};
+}
+
+std::optional<std::int64_t> StreamFollower::choose_loaded_slice() {
+  std::optional<std::int64_t> chosen_index;
+  for (const auto& [index, active] : active_slices_) {
+    if (active.is_loaded && active.is_examined &&
+        (index == next_slice_ ? !chosen_index || !prefers_revision_
+                              : index < next_slice_ && !chosen_index)) {
+      chosen_index = index;
+    }
+  }
+  // Taking turns lets neither the next slice nor the revisions wait long.
+  prefers_revision_ = chosen_index ? *chosen_index == next_slice_ : prefers_revision_;
+  return chosen_index;
 }
 
 Result<> StreamFollower::check_revisions() const {
@@ -162,7 +274,7 @@ Result<> StreamFollower::check_revisions() const {
 
 SliceKnowledge StreamFollower::take_knowledge(std::int64_t slice_index) {
   SliceKnowledge knowledge;
-  if (slice_index != next_slice_) {
+  if (slice_index < next_slice_) {
     knowledge.returned = returned_slices_.get_slice(slice_index - slices_.begin);
     knowledge.returned_manifest = returned_slices_.find_manifest(slice_index - slices_.begin);
   }
@@ -172,80 +284,77 @@ SliceKnowledge StreamFollower::take_knowledge(std::int64_t slice_index) {
   return knowledge;
 }
 
-Result<std::optional<FollowedSlice>> StreamFollower::examine_slice(std::int64_t slice_index) {
-  RevisionList list = mergers_->fetch_revisions(slice_index, grid_);
-  const bool has_quorum = quorum_.has_quorum(list.warnings.size());
+Result<> StreamFollower::examine_slice(std::int64_t slice_index, ActiveSlice& active) {
+  RevisionList list = active.query.list_revisions();
+  const std::size_t outstanding_count = active.query.count_outstanding_answers();
+  const bool has_quorum = outstanding_count == 0 && quorum_.has_quorum(list.warnings.size());
   SliceKnowledge knowledge = take_knowledge(slice_index);
   RevisionSelection selection =
       select_revisions(knowledge, std::move(list.revisions), options_.min_state, has_quorum);
+  if (const std::int64_t source_count = std::ssize(knowledge.joined.sources); source_count > 0) {
+    window_size_ = std::clamp(kMaxWindowSourceCount / source_count, kMinWindowSize, kMaxWindowSize);
+  }
   // A change of a source or a revision is announced, but the end of a failure is not.
-  if (list.has_failure || (selection.is_pending && !has_quorum)) {
+  if (outstanding_count == 0 && (list.has_failure || (selection.is_pending && !has_quorum))) {
     retried_slices_.insert_range({slice_index, slice_index + 1});
   }
-  for (StoredRevision& revision : selection.revisions) {
-    CURLEW_ASSIGN_OR_RETURN(std::optional<FollowedSlice> slice,
-                            load_slice(slice_index, std::move(revision), list.warnings));
-    if (!slice) {
-      retried_slices_.insert_range({slice_index, slice_index + 1});
-      continue;
-    }
-    const SliceManifest& manifest = slice->manifest;
-    const SliceTotals& totals = manifest.data.totals;
-    knowledge.joined.interval = manifest.interval;
-    returned_slices_.store_slice(
-        slice_index - slices_.begin,
-        {totals.event_count, totals.uncertain_count, manifest.get_state(), selection.is_partial},
-        knowledge.joined);
-    if (slice->replaces_earlier) {
-      slice->added_event_count = count_added_events(knowledge, manifest);
-    } else {
-      advance_slice();
-    }
-    return slice;
+  active.is_examined = true;
+  active.is_loaded = false;
+  active.is_partial = selection.is_partial;
+  active.has_quorum = quorum_.has_quorum(list.warnings.size() + outstanding_count);
+  active.needs_answers = selection.is_pending || !active.has_quorum;
+  active.warnings = std::move(list.warnings);
+  active.loader.set_revisions(std::move(selection.revisions), knowledge.returned
+                                                                  ? options_.loads_later_revisions
+                                                                  : options_.loads_first_revisions);
+  if (!selection.is_pending) {
+    return {};
   }
-  if (selection.is_pending) {
-    pending_slices_.emplace(slice_index, std::move(knowledge.joined));
-    CURLEW_RETURN_IF_ERROR(explain_wait(slice_index, selection.awaited, list.warnings, has_quorum));
+  pending_slices_.emplace(slice_index, std::move(knowledge.joined));
+  if (active.loader.has_revision()) {
+    return {};
   }
-  return std::nullopt;
-}
-
-Result<std::optional<FollowedSlice>> StreamFollower::load_slice(
-    std::int64_t slice_index, StoredRevision revision, std::vector<std::string>& warnings) {
-  FollowedSlice slice{.replaces_earlier = slice_index != next_slice_};
-  if (slice.replaces_earlier ? options_.loads_later_revisions : options_.loads_first_revisions) {
-    // The whole file is checked first, so the caller never gets a part of a revision.
-    const auto file = std::make_shared<ScratchFile>(1);
-    const auto append_bytes = [&file](stamp_format::Bytes bytes) {
-      return file->append_bytes(bytes).map([](std::uint64_t) {});
-    };
-    CURLEW_ASSIGN_OR_RETURN(std::string problem,
-                            mergers_->download_data(slice_index, revision, append_bytes));
-    if (!problem.empty()) {
-      warnings.push_back(std::move(problem));
-      return std::nullopt;
-    }
-    CURLEW_ASSIGN_OR_RETURN(
-        slice.events, SliceReader::open_slice(get_data_name(slice_index, revision.manifest.data),
-                                              revision.manifest.data.size,
-                                              std::bind_front(&ScratchFile::read_bytes, file)));
-  }
-  slice.manifest = std::move(revision.manifest);
-  return slice;
-}
-
-Result<> StreamFollower::explain_wait(std::int64_t slice_index, const SliceManifest& awaited,
-                                      const std::vector<std::string>& warnings, bool has_quorum) {
   // An unreachable merger may have a revision from before the gap.
-  if (slice_index == next_slice_ && awaited.get_state() == SourceState::kGap && has_quorum &&
-      options_.min_state == SourceState::kComplete) {
+  if (slice_index == next_slice_ && selection.awaited.get_state() == SourceState::kGap &&
+      has_quorum && options_.min_state == SourceState::kComplete) {
     return make_failure(
         "the slice from {} cannot become complete, because these sources no longer have its "
         "events: {}; --accept-gaps continues without them",
-        format_slice_start(grid_, slice_index), list_source_names(awaited, SourceState::kGap));
+        format_slice_start(grid_, slice_index),
+        list_source_names(selection.awaited, SourceState::kGap));
   }
-  if (SteadyClock::now() < warning_time_) {
-    return {};
+  explain_wait(slice_index, selection.awaited, active.warnings);
+  return {};
+}
+
+Result<FollowedSlice> StreamFollower::take_slice(std::int64_t slice_index) {
+  ActiveSlice& active = active_slices_.at(slice_index);
+  FollowedSlice slice{.replaces_earlier = slice_index < next_slice_};
+  CURLEW_ASSIGN_OR_RETURN(slice.events, active.loader.open_events());
+  const SliceManifest& manifest = slice.manifest = std::move(active.loader.get_manifest());
+  const SliceTotals& totals = manifest.data.totals;
+  SliceKnowledge knowledge = take_knowledge(slice_index);
+  knowledge.joined.interval = manifest.interval;
+  returned_slices_.store_slice(
+      slice_index - slices_.begin,
+      {totals.event_count, totals.uncertain_count, manifest.get_state(), active.is_partial},
+      knowledge.joined);
+  // The query stays until a slow merger has answered, because that may have a later revision.
+  active.loader.clear_revisions();
+  active.is_loaded = false;
+  active.needs_answers = !active.has_quorum;
+  if (slice.replaces_earlier) {
+    slice.added_event_count = count_added_events(knowledge, manifest);
+  } else {
+    advance_slice();
+  }
+  return slice;
+}
+
+void StreamFollower::explain_wait(std::int64_t slice_index, const SliceManifest& awaited,
+                                  const std::vector<std::string>& warnings) {
+  if (slice_index > next_slice_ || SteadyClock::now() < warning_time_) {
+    return;
   }
   std::string reason = warnings.empty() ? quorum_.get_unreachable_reason() : warnings.front();
   if (warnings.empty() && awaited.get_state() == SourceState::kMissing) {
@@ -258,7 +367,6 @@ Result<> StreamFollower::explain_wait(std::int64_t slice_index, const SliceManif
   options_.log_message(fmt::format("waiting for {}the slice from {}: {}",
                                    slice_index == next_slice_ ? "" : "a revision of ",
                                    format_slice_start(grid_, slice_index), reason));
-  return {};
 }
 
 void StreamFollower::advance_slice() {
@@ -267,8 +375,13 @@ void StreamFollower::advance_slice() {
         fmt::format("continuing with the slice from {}", format_slice_start(grid_, next_slice_)));
   }
   ++next_slice_;
-  changed_slices_.insert_range({next_slice_, std::min(next_slice_ + 1, slices_.end)});
-  if (pending_slices_.empty()) {
+  // A gap is reported only for the next slice.
+  if (const auto next = active_slices_.find(next_slice_);
+      next != active_slices_.end() && next->second.is_examined &&
+      !next->second.loader.has_revision() && next->second.query.has_manifest()) {
+    changed_slices_.insert_range({next_slice_, next_slice_ + 1});
+  }
+  if (pending_slices_.empty() || pending_slices_.begin()->first >= next_slice_) {
     warning_time_ = SteadyClock::now() + kWaitWarningInterval;
   }
 }

@@ -1,4 +1,5 @@
 #include <fcntl.h>
+#include <poll.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -52,6 +53,16 @@ Result<StreamFormat> select_stream_format(const FollowArguments& arguments) {
                             : StreamFormat::kManifests;
 }
 
+/// Ends the process as its next write would, if the reader of standard output has gone.
+Result<> check_standard_output() {
+  pollfd output{.fd = STDOUT_FILENO};
+  if (::poll(&output, 1, 0) <= 0 || (output.revents & (POLLERR | POLLHUP)) == 0) {
+    return {};
+  }
+  std::raise(SIGPIPE);
+  return make_failure("standard output is closed");
+}
+
 Result<> complete_follower_options(FollowArguments& arguments, StreamFormat format) {
   FollowerOptions& options = arguments.options;
   const auto parse_limit = [](std::string_view name, const std::string& text) {
@@ -73,6 +84,9 @@ Result<> complete_follower_options(FollowArguments& arguments, StreamFormat form
   options.loads_first_revisions = format != StreamFormat::kManifests;
   options.loads_later_revisions = format == StreamFormat::kFrames;
   options.log_message = log_message;
+  if (!arguments.output_path) {
+    options.check_consumer = check_standard_output;
+  }
   return {};
 }
 
