@@ -18,7 +18,7 @@ using std::chrono::steady_clock;
 
 /// For each thread. It covers the round trips within a data center.
 constexpr std::size_t kMaxActiveRequestCount = 64;
-/// Of libcurl's and OpenSSL's buffers and state.
+/// OpenSSL's state, and its buffer while a record is incomplete.
 constexpr std::size_t kConnectionMemorySize = std::size_t{72} << 10;
 
 /// With many sources, each gets fewer connections, which take memory and a handshake each.

@@ -1,74 +1,19 @@
 // A healthy source beside one that misbehaves, on loopback servers.
 
-#include <arpa/inet.h>
 #include <gmock/gmock.h>
-#include <sys/socket.h>
 
 #include <atomic>
 #include <fstream>
 #include <numeric>
 #include <thread>
 
-#include "platform/file_descriptor.h"
 #include "stamp_source/published_directory.h"
+#include "support/scripted_http_server.h"
 
 namespace curlew {
 namespace {
 
 using testing::HasSubstr;
-
-/// Calls its handler for each request, on a thread for each connection.
-class ScriptedHttpServer {
- public:
-  /// `send` returns false once the client has closed the connection.
-  using Sender = std::function<bool(std::string_view)>;
-  using Handler = std::function<void(const std::string& request, const Sender& send)>;
-
-  explicit ScriptedHttpServer(Handler handler) : handler_(std::move(handler)) {
-    sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
-    socklen_t size = sizeof address;
-    EXPECT_EQ(::bind(listener_.get(), reinterpret_cast<sockaddr*>(&address), size), 0);
-    EXPECT_EQ(::listen(listener_.get(), SOMAXCONN), 0);
-    ::getsockname(listener_.get(), reinterpret_cast<sockaddr*>(&address), &size);
-    url_ = fmt::format("http://127.0.0.1:{}/", ntohs(address.sin_port));
-    thread_ = std::jthread([this] {
-      std::vector<std::jthread> threads;
-      for (int connection = 0; (connection = ::accept(listener_.get(), nullptr, nullptr)) >= 0;) {
-        ++connection_count_;
-        threads.emplace_back([this, connection] { serve_connection(FileDescriptor(connection)); });
-      }
-    });
-  }
-  /// Waits until the clients have closed their connections.
-  ~ScriptedHttpServer() { ::shutdown(listener_.get(), SHUT_RDWR); }
-
-  [[nodiscard]] const std::string& get_url() const { return url_; }
-  [[nodiscard]] int get_connection_count() const { return connection_count_; }
-
- private:
-  void serve_connection(const FileDescriptor& connection) const {
-    std::string request;
-    for (char character = 0; ::recv(connection.get(), &character, 1, 0) == 1;) {
-      request += character;
-      if (request.ends_with("\r\n\r\n")) {
-        handler_(std::exchange(request, {}), [&connection](std::string_view text) {
-          return ::send(connection.get(), text.data(), text.size(), MSG_NOSIGNAL) >= 0;
-        });
-      }
-    }
-  }
-
-  Handler handler_;
-  FileDescriptor listener_{::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0)};
-  std::string url_;
-  std::atomic<int> connection_count_ = 0;
-  std::jthread thread_;
-};
-
-std::string format_response(int status, std::string_view body, std::string_view headers = "") {
-  return fmt::format("HTTP/1.1 {} X\r\n{}Content-Length: {}\r\n\r\n{}", status, headers,
-                     body.size(), body);
-}
 
 class HttpSourceTest : public PublishedDirectory {
  protected:

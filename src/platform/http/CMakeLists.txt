@@ -1,3 +1,2 @@
-find_package(CURL REQUIRED GLOBAL)
 find_package(OpenSSL 3 REQUIRED GLOBAL COMPONENTS SSL)
-curlew_add_library(curlew_http curlew_platform CURL::libcurl OpenSSL::SSL)
+curlew_add_library(curlew_http curlew_udp OpenSSL::SSL)

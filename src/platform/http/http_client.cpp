@@ -3,17 +3,32 @@
 #include <sys/epoll.h>
 
 #include <algorithm>
+#include <atomic>
 #include <csignal>
 #include <deque>
 #include <latch>
 #include <list>
 #include <thread>
 
-#include "common/text.h"
-#include "platform/http/http_transfer.h"
-#include "platform/worker.h"
+#include "platform/http/connection_pool.h"
+#include "platform/http/http_message.h"
 
 namespace curlew {
+
+/// A request from its start to its callback.
+struct HttpTransfer {
+  HttpRequest request;
+  HttpClient::Callback callback;
+  HttpServer* server = nullptr;
+  HttpConnection* connection = nullptr;  ///< Null while the server's addresses are awaited.
+  std::string unsent_bytes;
+  std::optional<HttpResponseParser> parser;
+  SteadyTime start_time;
+  std::chrono::nanoseconds initial_idle_duration{};
+  bool is_active = false;
+  std::list<HttpTransfer>::iterator position;
+};
+
 namespace {
 
 using std::chrono::steady_clock;
@@ -22,47 +37,45 @@ using std::chrono::steady_clock;
 /// start.
 constexpr std::chrono::milliseconds kMaxActiveDuration{20};
 constexpr std::chrono::milliseconds kDeadlineCheckInterval{10};
+/// For the headers, and for the bodies that are not ranges.
+constexpr std::size_t kReceiveBufferSize = 16384;
 
-/// libcurl scans all the connections of a multi handle after each request, so many servers are
-/// spread over several handles.
-constexpr std::size_t kConnectionsPerShard = 64;
-
-tl::unexpected<Error> make_timeout_error() {
-  return make_failure("{}", ::curl_easy_strerror(CURLE_OPERATION_TIMEDOUT));
+tl::unexpected<Error> make_timeout_error(const HttpTransfer& transfer) {
+  if (transfer.server != nullptr && transfer.connection == nullptr) {
+    return make_failure("Timeout was reached in the lookup of {}",
+                        transfer.server->origin.name.host);
+  }
+  const bool is_opening = transfer.connection != nullptr && !transfer.connection->is_open;
+  return make_failure("Timeout was reached{}", is_opening ? " before the connection was open" : "");
 }
 
-class CurlClient final : public HttpClient {
+class EpollHttpClient final : public HttpClient {
  public:
-  CurlClient(HttpCredentials credentials, std::size_t max_active_count,
-             std::size_t max_idle_connection_count)
-      : credentials_(std::move(credentials)),
+  EpollHttpClient(const HttpCredentials& credentials, TlsContext tls_context,
+                  std::size_t max_active_count, std::size_t max_idle_connection_count)
+      : authorization_header_(format_authorization_header(credentials)),
         max_active_count_(max_active_count),
-        shards_(max_idle_connection_count / kConnectionsPerShard + 1) {
-    for (Shard& shard : shards_) {
-      shard.epoll = epoll_.get();
-      shard.index = static_cast<std::uint32_t>(&shard - shards_.data());
-      CURLM* const multi = shard.multi.get();
-      // One server may have all the active requests.
-      ::curl_multi_setopt(multi, CURLMOPT_MAXCONNECTS,
-                          static_cast<long>(kConnectionsPerShard + max_active_count));
-      ::curl_multi_setopt(multi, CURLMOPT_SOCKETFUNCTION, watch_socket);
-      ::curl_multi_setopt(multi, CURLMOPT_SOCKETDATA, &shard);
-      ::curl_multi_setopt(multi, CURLMOPT_TIMERFUNCTION, set_timer);
-      ::curl_multi_setopt(multi, CURLMOPT_TIMERDATA, &shard);
+        // One server may have all the active requests.
+        pool_(std::move(tls_context), max_idle_connection_count + max_active_count, epoll_.get(),
+              commands_) {
+    epoll_event event{.events = EPOLLIN, .data = {.ptr = nullptr}};
+    if (::epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, commands_->get_descriptor(), &event) != 0) {
+      throw std::system_error(errno, std::generic_category(), "epoll_ctl");
     }
-    watch_socket(nullptr, commands_.get_descriptor(), CURL_POLL_IN, shards_.data(), nullptr);
     thread_ = std::jthread([this] { run_loop(); });
   }
 
-  ~CurlClient() override {
-    commands_.post_completion([this] { is_stopping_ = true; });
+  ~EpollHttpClient() override {
+    commands_->post_completion([this] { is_cancelled_ = is_stopping_ = true; });
     thread_.join();
   }
 
   void start_request(HttpRequest request, Callback callback) override {
+    std::list<HttpTransfer> node;
+    node.push_back({std::move(request), std::move(callback)});
     const std::scoped_lock lock(mutex_);
     wake_thread();
-    submitted_.push_back({std::move(request), std::move(callback)});
+    submitted_.splice(submitted_.end(), node);
   }
 
   void run_when_ready(Task task) override {
@@ -72,62 +85,16 @@ class CurlClient final : public HttpClient {
   }
 
   void cancel_requests() override {
-    commands_.post_completion([this] { is_cancelled_ = true; });
+    commands_->post_completion([this] { is_cancelled_ = true; });
   }
+
+  [[nodiscard]] SteadyTime get_lookup_wait_time() const override { return lookup_wait_time_; }
 
  private:
-  struct QueuedRequest {
-    HttpRequest request;
-    Callback callback;
-  };
-
-  struct Shard {
-    int epoll = -1;
-    std::uint32_t index = 0;
-    SteadyTime timer = SteadyTime::max();
-    std::unique_ptr<CURLM, CURLMcode (*)(CURLM*)> multi{::curl_multi_init(), ::curl_multi_cleanup};
-  };
-
-  struct Slot : HttpTransfer {
-    using HttpTransfer::HttpTransfer;
-
-    std::list<Slot>::iterator position;
-    Shard* shard = nullptr;
-    steady_clock::duration initial_idle_duration{};
-    bool is_active = false;
-  };
-
-  static int watch_socket(CURL* /*handle*/, curl_socket_t socket, int action, void* shard_data,
-                          void* /*socket_data*/) {
-    const Shard& shard = *static_cast<Shard*>(shard_data);
-    epoll_event event{
-        .events = ((action & CURL_POLL_IN) != 0 ? EPOLLIN : 0U) |
-                  ((action & CURL_POLL_OUT) != 0 ? EPOLLOUT : 0U),
-        .data = {.u64 = std::uint64_t{shard.index} << 32 | static_cast<std::uint32_t>(socket)}};
-    if (action == CURL_POLL_REMOVE) {
-      ::epoll_ctl(shard.epoll, EPOLL_CTL_DEL, socket, nullptr);
-    } else if (::epoll_ctl(shard.epoll, EPOLL_CTL_ADD, socket, &event) != 0) {
-      ::epoll_ctl(shard.epoll, EPOLL_CTL_MOD, socket, &event);
-    }
-    return 0;
-  }
-
-  static int set_timer(CURLM* /*multi*/, long timeout_ms, void* shard_data) {
-    static_cast<Shard*>(shard_data)->timer =
-        timeout_ms < 0 ? SteadyTime::max()
-                       : steady_clock::now() + std::chrono::milliseconds{timeout_ms};
-    return 0;
-  }
-
-  Shard& choose_shard(std::string_view url) {
-    const std::string_view origin = url.substr(0, url.find('/', sizeof "https://" - 1));
-    return shards_[std::hash<std::string_view>{}(origin) % shards_.size()];
-  }
-
   /// Needs `mutex_`.
   void wake_thread() {
     if (submitted_.empty() && tasks_.empty() && std::this_thread::get_id() != thread_.get_id()) {
-      commands_.post_completion([] {});
+      commands_->post_completion([] {});
     }
   }
 
@@ -137,214 +104,279 @@ class CurlClient final : public HttpClient {
     ::sigfillset(&signals);
     ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
     while (true) {
-      const bool has_work = take_submitted_requests() || !running_.empty();
-      if (is_stopping_ && !has_work) {
-        return;
-      }
-      if (const SteadyTime now = steady_clock::now(); is_stopping_ || now >= next_check_time_) {
-        expire_requests(now);
-        next_check_time_ = now + kDeadlineCheckInterval;
+      now_ = steady_clock::now();
+      if (is_cancelled_ || now_ >= next_check_time_) {
+        check_transfers();
+        next_check_time_ = now_ + kDeadlineCheckInterval;
       }
       start_queued_requests();
-      if (!is_stopping_) {
-        wait_for_sockets(run_timers());
+      if (is_stopping_) {
+        return;
       }
+      pool_.delete_closed_connections();
+      wait_for_events();
     }
-  }
-
-  /// Returns whether a request is queued.
-  bool take_submitted_requests() {
-    const std::scoped_lock lock(mutex_);
-    std::ranges::move(submitted_, std::back_inserter(queued_));
-    submitted_.clear();
-    return !queued_.empty();
   }
 
   /// Returns whether a request is queued. Without one, it runs tasks until they make one.
   bool prepare_next_request() {
-    while (queued_.empty() && !take_submitted_requests()) {
+    while (queued_.empty()) {
       std::unique_lock lock(mutex_);
-      if (tasks_.empty()) {
-        return false;
+      queued_.swap(submitted_);
+      if (!queued_.empty() || tasks_.empty()) {
+        break;
       }
       const Task task = std::move(tasks_.front());
       tasks_.pop_front();
       lock.unlock();
       task();
     }
-    return true;
+    return !queued_.empty();
   }
 
-  void expire_requests(SteadyTime now) {
+  [[nodiscard]] bool has_expired(const HttpTransfer& transfer) const {
+    return is_cancelled_ || transfer.request.has_expired(now_);
+  }
+
+  [[nodiscard]] tl::unexpected<Error> explain_expiry(const HttpTransfer& transfer) const {
+    return is_cancelled_ ? make_failure("the request was cancelled") : make_timeout_error(transfer);
+  }
+
+  void check_transfers() {
     for (auto next = running_.begin(); next != running_.end();) {
-      Slot& slot = *next++;
-      if (is_stopping_ || is_cancelled_ || slot.get_request().has_expired(now)) {
-        finish_slot(slot, CURLE_OPERATION_TIMEDOUT);
-      } else if (idle_duration_ - slot.initial_idle_duration >= kMaxActiveDuration) {
-        active_count_ -= std::exchange(slot.is_active, false) ? 1 : 0;
-      }
+      check_transfer(*next++);
     }
-    std::erase_if(queued_, [this, now](const QueuedRequest& queued) {
-      if (!is_stopping_ && !queued.request.has_expired(now)) {
+    if (const std::scoped_lock lock(mutex_); !submitted_.empty()) {
+      queued_.splice(queued_.end(), submitted_);
+    }
+    queued_.remove_if([this](const HttpTransfer& transfer) {
+      if (!has_expired(transfer)) {
         return false;
       }
-      queued.callback(make_timeout_error());
+      transfer.callback(explain_expiry(transfer));
       return true;
     });
   }
 
+  void check_transfer(HttpTransfer& transfer) {
+    if (idle_duration_ - transfer.initial_idle_duration >= kMaxActiveDuration) {
+      active_count_ -= std::exchange(transfer.is_active, false) ? 1 : 0;
+    }
+    HttpConnection* const connection = transfer.connection;
+    if (connection == nullptr && transfer.server->addresses.is_in_first_lookup()) {
+      lookup_wait_time_ = now_;
+    }
+    if (has_expired(transfer)) {
+      // After a loss of power, the server's other connections are silent too.
+      if (connection != nullptr && !transfer.parser->has_started()) {
+        pool_.close_idle_connections(*transfer.server);
+        record_address_failure(*connection);
+      }
+      finish_transfer(transfer, explain_expiry(transfer));
+    } else if (connection == nullptr || !connection->socket->get_peer()) {
+      advance_transfer(transfer);
+    }
+  }
+
   void start_queued_requests() {
-    for (; active_count_ < max_active_count_ && prepare_next_request(); queued_.pop_front()) {
-      if (is_cancelled_ || queued_.front().request.has_expired(steady_clock::now())) {
-        queued_.front().callback(make_timeout_error());
-        continue;
-      }
-      if (idle_.empty()) {
-        idle_.emplace_front(credentials_);
-      }
-      running_.splice(running_.begin(), idle_, idle_.begin());
-      Slot& slot = running_.front();
-      slot.position = running_.begin();
-      slot.shard = &choose_shard(queued_.front().request.url);
-      slot.initial_idle_duration = idle_duration_;
-      slot.is_active = true;
+    // A request that fails at once stays below the limit, and must not starve the others' events.
+    for (std::size_t count = 0; (count < max_active_count_ || is_cancelled_) &&
+                                active_count_ < max_active_count_ && prepare_next_request();
+         ++count) {
+      running_.splice(running_.begin(), queued_, queued_.begin());
+      HttpTransfer& transfer = running_.front();
+      transfer.position = running_.begin();
+      transfer.start_time = now_ = steady_clock::now();
+      transfer.initial_idle_duration = idle_duration_;
+      transfer.is_active = true;
       ++active_count_;
-      slot.prepare_request(std::move(queued_.front().request), std::move(queued_.front().callback));
-      if (::curl_multi_add_handle(slot.shard->multi.get(), slot.get_handle()) != CURLM_OK) {
-        finish_slot(slot, CURLE_OUT_OF_MEMORY);
-      }
-    }
-  }
-
-  /// Returns how long the loop may wait, in milliseconds, or -1 for no limit.
-  int run_timers() {
-    const SteadyTime now = steady_clock::now();
-    SteadyTime wake_time = next_check_time_;
-    for (Shard& shard : shards_) {
-      if (shard.timer <= now) {
-        // libcurl rounds to milliseconds, and does not repeat a timer that was run too early.
-        shard.timer = now + std::chrono::milliseconds{1};
-        run_socket_action(shard, CURL_SOCKET_TIMEOUT, 0);
-      }
-      wake_time = std::min(wake_time, shard.timer);
-    }
-    if (active_count_ < max_active_count_ && prepare_next_request()) {
-      return 0;
-    }
-    const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(wake_time - now);
-    return running_.empty() ? -1 : static_cast<int>(std::max<std::int64_t>(timeout.count(), 0));
-  }
-
-  void wait_for_sockets(int timeout_ms) {
-    std::array<epoll_event, 256> events;
-    const SteadyTime start_time = steady_clock::now();
-    const int count = ::epoll_wait(epoll_.get(), events.data(), events.size(), timeout_ms);
-    idle_duration_ += steady_clock::now() - start_time;
-    for (const epoll_event& event : std::span(events).first(std::max(count, 0))) {
-      if (const auto socket = static_cast<int>(event.data.u64 & 0xffffffff);
-          socket == commands_.get_descriptor()) {
-        commands_.run_completions();
+      if (has_expired(transfer)) {
+        finish_transfer(transfer, explain_expiry(transfer));
+      } else if (const auto server = pool_.find_server(transfer.request.url); !server) {
+        finish_transfer(transfer, tl::unexpected(server.error()));
       } else {
-        run_socket_action(shards_[event.data.u64 >> 32], socket,
-                          ((event.events & ~EPOLLOUT) != 0 ? CURL_CSELECT_IN : 0) |
-                              ((event.events & EPOLLOUT) != 0 ? CURL_CSELECT_OUT : 0));
+        transfer.server = *server;
+        advance_transfer(transfer);
       }
     }
   }
 
-  void run_socket_action(Shard& shard, curl_socket_t socket, int events) {
-    int count = 0;
-    ::curl_multi_socket_action(shard.multi.get(), socket, events, &count);
-    while (const CURLMsg* message = ::curl_multi_info_read(shard.multi.get(), &count)) {
-      finish_slot(static_cast<Slot&>(HttpTransfer::find_by_handle(message->easy_handle)),
-                  message->data.result);
+  void wait_for_events() {
+    const bool can_start = active_count_ < max_active_count_ && prepare_next_request();
+    const SteadyTime start_time = steady_clock::now();
+    const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(
+        std::max(next_check_time_, start_time) - start_time);
+    const int timeout_ms = running_.empty() ? -1 : static_cast<int>(timeout.count());
+    std::array<epoll_event, 256> events;
+    const int count =
+        ::epoll_wait(epoll_.get(), events.data(), events.size(), can_start ? 0 : timeout_ms);
+    now_ = steady_clock::now();
+    idle_duration_ += now_ - start_time;
+    for (const epoll_event& event : std::span(events).first(std::max(count, 0))) {
+      auto* const connection = static_cast<HttpConnection*>(event.data.ptr);
+      if (connection == nullptr) {
+        commands_->run_completions();
+      } else if (connection->socket) {
+        handle_event(*connection, event.events);
+      }
     }
   }
 
-  void finish_slot(Slot& slot, CURLcode code) {
-    ::curl_multi_remove_handle(slot.shard->multi.get(), slot.get_handle());
-    active_count_ -= slot.is_active ? 1 : 0;
-    slot.finish_request(code);
-    idle_.splice(idle_.begin(), running_, slot.position);
-    if (idle_.size() > max_active_count_) {
-      idle_.pop_back();
+  void handle_event(HttpConnection& connection, std::uint32_t events) {
+    // Before that, the event may be that of another address's attempt.
+    if (connection.is_open && (events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0) {
+      connection.has_server_closed = true;
+    }
+    if (connection.transfer != nullptr) {
+      advance_transfer(*connection.transfer);
+    } else if (!check_idle_connection(connection)) {
+      pool_.close_connection(connection);
     }
   }
 
-  const HttpCredentials credentials_;
+  /// Returns whether it is still usable. Only messages of TLS may arrive between responses.
+  bool check_idle_connection(HttpConnection& connection) {
+    const auto size = connection.socket->receive_bytes(receive_buffer_);
+    return size && !size->has_value();
+  }
+
+  static void record_address_failure(const HttpConnection& connection) {
+    if (const auto& peer = connection.socket->get_peer()) {
+      connection.server->addresses.record_outcome(*peer, true);
+    }
+  }
+
+  void advance_transfer(HttpTransfer& transfer) {
+    Result<> status = continue_exchange(transfer);
+    // The server may have closed an idle connection just before the request. All requests are
+    // idempotent, and the repetition has a new connection.
+    if (!status && transfer.connection != nullptr && transfer.connection->is_reused &&
+        !transfer.parser->has_started()) {
+      pool_.close_connection(*std::exchange(transfer.connection, nullptr));
+      pool_.close_idle_connections(*transfer.server);
+      status = continue_exchange(transfer);
+    }
+    if (!status) {
+      if (transfer.connection != nullptr && !transfer.parser->has_started()) {
+        record_address_failure(*transfer.connection);
+      }
+      finish_transfer(transfer, tl::unexpected(std::move(status.error())));
+    } else if (transfer.connection != nullptr && transfer.parser->is_complete()) {
+      finish_transfer(transfer, transfer.parser->take_response());
+    }
+  }
+
+  /// Continues until the response is complete, or a call would block.
+  Result<> continue_exchange(HttpTransfer& transfer) {
+    HttpServer& server = *transfer.server;
+    const bool is_starting = transfer.connection == nullptr;
+    if (is_starting) {
+      CURLEW_ASSIGN_OR_RETURN(transfer.connection,
+                              pool_.acquire_connection(server, transfer.start_time, now_));
+      if (transfer.connection == nullptr) {
+        return {};
+      }
+      transfer.connection->transfer = &transfer;
+      transfer.parser.emplace(transfer.request);
+      transfer.unsent_bytes =
+          format_http_request(transfer.request, server.origin.authority, authorization_header_);
+    }
+    HttpConnection& connection = *transfer.connection;
+    ClientSocket& socket = *connection.socket;
+    if (!connection.is_open) {
+      CURLEW_ASSIGN_OR_RETURN(connection.is_open, socket.continue_opening(now_));
+      if (!connection.is_open) {
+        return {};
+      }
+      server.addresses.record_outcome(*socket.get_peer(), false);
+    }
+    if (const Result<> status = send_request(transfer); !status) {
+      // A server that rejects the client's certificate sends the reason before it closes.
+      CURLEW_RETURN_IF_ERROR(receive_response(transfer));
+      return transfer.parser->is_complete() ? Result<>{} : status;
+    }
+    // On a connection that was idle, the response's first byte causes an event.
+    return is_starting && connection.is_reused ? Result<>{} : receive_response(transfer);
+  }
+
+  static Result<> send_request(HttpTransfer& transfer) {
+    for (std::size_t size = 1; size != 0 && !transfer.unsent_bytes.empty();) {
+      CURLEW_ASSIGN_OR_RETURN(size, transfer.connection->socket->send_bytes(transfer.unsent_bytes));
+      transfer.unsent_bytes.erase(0, size);
+    }
+    return {};
+  }
+
+  Result<> receive_response(HttpTransfer& transfer) {
+    HttpResponseParser& parser = *transfer.parser;
+    while (!parser.is_complete()) {
+      const std::span<char> direct_buffer = parser.get_direct_buffer();
+      const std::span<char> buffer = direct_buffer.empty() ? receive_buffer_ : direct_buffer;
+      CURLEW_ASSIGN_OR_RETURN(const auto size, transfer.connection->socket->receive_bytes(buffer));
+      if (!size) {
+        break;
+      }
+      CURLEW_RETURN_IF_ERROR(*size == 0 ? parser.finish_input()
+                                        : parser.parse_bytes({buffer.data(), *size}));
+    }
+    return {};
+  }
+
+  void finish_transfer(HttpTransfer& transfer, Result<HttpResponse> response) {
+    if (HttpConnection* const connection = transfer.connection) {
+      if (transfer.parser->is_reusable() && transfer.unsent_bytes.empty() &&
+          !connection->has_server_closed &&
+          (!connection->socket->has_buffered_bytes() || check_idle_connection(*connection))) {
+        pool_.release_connection(*connection, now_);
+      } else {
+        pool_.close_connection(*connection);
+      }
+    }
+    active_count_ -= transfer.is_active ? 1 : 0;
+    const Callback callback = std::move(transfer.callback);
+    running_.erase(transfer.position);
+    callback(std::move(response));
+  }
+
+  const std::string authorization_header_;
   const std::size_t max_active_count_;
-  CompletionQueue commands_;
+  /// A lookup can outlast the client.
+  const std::shared_ptr<CompletionQueue> commands_ = std::make_shared<CompletionQueue>();
+  std::atomic<SteadyTime> lookup_wait_time_;
   std::mutex mutex_;  ///< Guards the next two members.
-  std::vector<QueuedRequest> submitted_;
+  std::list<HttpTransfer> submitted_;
   std::deque<Task> tasks_;
 
   // These belong to `thread_`.
   FileDescriptor epoll_ = adopt_descriptor(::epoll_create1(EPOLL_CLOEXEC), "epoll_create1");
-  std::vector<Shard> shards_;
-  std::deque<QueuedRequest> queued_;
-  std::list<Slot> running_;
-  std::list<Slot> idle_;
+  ConnectionPool pool_;
+  std::list<HttpTransfer> queued_;
+  std::list<HttpTransfer> running_;
+  std::array<char, kReceiveBufferSize> receive_buffer_{};
   std::size_t active_count_ = 0;
   steady_clock::duration idle_duration_{};
+  SteadyTime now_;
   SteadyTime next_check_time_;
-  bool is_stopping_ = false;
   bool is_cancelled_ = false;
+  bool is_stopping_ = false;
   std::jthread thread_;
 };
 
 }  // namespace
 
-Result<> check_http_url(const std::string& url, const HttpCredentials& credentials) {
-  const std::unique_ptr<CURLU, void (*)(CURLU*)> parsed(::curl_url(), ::curl_url_cleanup);
-  const auto has_part = [&parsed](CURLUPart part) {
-    char* text = nullptr;
-    const CURLUcode code = ::curl_url_get(parsed.get(), part, &text, 0);
-    ::curl_free(text);
-    return code == CURLUE_OK;
-  };
-  const bool is_https = to_lower_case(url).starts_with("https://");
-  if (!is_https && !to_lower_case(url).starts_with("http://")) {
-    return make_input_error("a URL must start with http:// or https://");
-  }
-  // An invalid URL is not quoted, because any part of it may be a password.
-  if (const CURLUcode code = ::curl_url_set(parsed.get(), CURLUPART_URL, url.c_str(), 0);
-      code != CURLUE_OK) {
-    return make_input_error("invalid URL: {}", ::curl_url_strerror(code));
-  }
-  if (has_part(CURLUPART_USER) || has_part(CURLUPART_PASSWORD)) {
-    return make_input_error("a URL must not have a user or a password: put them in a file");
-  }
-  if (url.find_first_of("?#") != std::string::npos) {
-    return make_input_error("a URL must not have a query or a fragment");
-  }
-  if (credentials.has_secret() && !is_https) {
-    return make_input_error("a password or a token needs an https URL");
-  }
-  return {};
-}
-
-std::string escape_url_text(std::string_view text) {
-  if (text.empty()) {
-    return "";
-  }
-  const std::unique_ptr<char, void (*)(void*)> escaped(
-      ::curl_easy_escape(nullptr, text.data(), static_cast<int>(text.size())), ::curl_free);
-  if (!escaped) {
-    throw std::bad_alloc();
-  }
-  return escaped.get();
-}
-
 Result<std::unique_ptr<HttpClient>> HttpClient::create(const HttpCredentials& credentials,
                                                        std::size_t max_active_count,
                                                        std::size_t max_idle_connection_count) {
-  static const CURLcode initialization = ::curl_global_init(CURL_GLOBAL_DEFAULT);
-  if (initialization != CURLE_OK) {
-    return make_failure("cannot initialize libcurl: {}", ::curl_easy_strerror(initialization));
+  TlsContext tls_context(credentials);
+  // An invalid file is an input error, and not a failure of every server. The system's authorities
+  // take 30 ms to parse, so without a file they wait for the first handshake.
+  if (!credentials.ca_path.empty() || !credentials.certificate_path.empty() ||
+      !credentials.key_path.empty()) {
+    CURLEW_RETURN_IF_ERROR(tls_context.load_files());
   }
-  CURLEW_RETURN_IF_ERROR(check_tls_files(credentials));
-  return std::make_unique<CurlClient>(credentials, std::max<std::size_t>(max_active_count, 1),
-                                      max_idle_connection_count);
+  return std::make_unique<EpollHttpClient>(credentials, std::move(tls_context),
+                                           std::max<std::size_t>(max_active_count, 1),
+                                           max_idle_connection_count);
 }
 
 std::vector<Result<HttpResponse>> HttpClient::run_requests(std::vector<HttpRequest> requests) {

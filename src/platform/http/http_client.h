@@ -10,14 +10,14 @@
 #include <vector>
 
 #include "common/result.h"
-#include "platform/http/http_credentials.h"
+#include "platform/http/http_url.h"
 
 namespace curlew {
 
 struct HttpRequest {
   std::string url;  ///< http or https. Redirects are not followed.
   std::chrono::steady_clock::time_point deadline;
-  std::optional<std::string> form_body;  ///< URL-encoded. Makes the request a POST.
+  std::optional<std::string> form_body;  ///< URL-encoded. Makes it a POST, which may be repeated.
   bool accepts_compression = false;
   std::size_t max_body_size = 0;  ///< After decompression. A longer body is an error.
   /// If not empty, the request is for exactly these bytes from `range_offset`. They are valid if
@@ -40,13 +40,6 @@ struct HttpResponse {
   int status = 0;
   std::string body;  ///< Empty for a range.
 };
-
-/// Checks a URL that a user gave. It must be an http or https URL without a user, a password, a
-/// query or a fragment, and https if `credentials` has a secret. The error does not quote it.
-[[nodiscard]] Result<> check_http_url(const std::string& url, const HttpCredentials& credentials);
-
-/// Percent-encodes everything but letters, digits and "-._~".
-[[nodiscard]] std::string escape_url_text(std::string_view text);
 
 /// Runs requests concurrently on one thread of its own, over persistent connections. Thread-safe.
 class HttpClient {
@@ -72,6 +65,10 @@ class HttpClient {
 
   /// Fails all unfinished and all later requests, so that their callers can shut down.
   virtual void cancel_requests() = 0;
+
+  /// Returns when a request last waited for the first lookup of a name. A lookup outlasts its
+  /// request, so a caller that retries until a deadline should count that deadline from here.
+  [[nodiscard]] virtual std::chrono::steady_clock::time_point get_lookup_wait_time() const = 0;
 
   /// Returns the responses in the order of `requests`.
   [[nodiscard]] std::vector<Result<HttpResponse>> run_requests(std::vector<HttpRequest> requests);

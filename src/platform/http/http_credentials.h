@@ -26,8 +26,4 @@ struct HttpCredentials {
 [[nodiscard]] Result<std::string> read_secret_file(const std::filesystem::path& path);
 [[nodiscard]] Result<std::string> read_password_file(const std::filesystem::path& path);
 
-/// Loads the files as libcurl does for each connection, so that an invalid one is an input error
-/// and not a failure of every server.
-[[nodiscard]] Result<> check_tls_files(const HttpCredentials& credentials);
-
 }  // namespace curlew

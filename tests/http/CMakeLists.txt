@@ -1,0 +1,1 @@
+curlew_add_test(http_test curlew_http)
