@@ -203,7 +203,8 @@ Result<int> run_workload(const Workload& workload) {
                       .header = seal_file_header(header),
                       .last_header = {.totals = encoder.get_totals()},
                       .ranges = {{sizeof header, files[source].size()}},
-                      .read_range = make_range_reader(files[source])};
+                      .read_range = make_range_reader(files[source]),
+                      .range_bytes = {as_bytes(std::span(files[source])).subspan(sizeof header)}};
     if (workload.output_directory) {
       const std::string stem = *workload.output_directory / name;
       std::ofstream(stem + ".stamps") << files[source];

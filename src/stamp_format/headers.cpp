@@ -96,11 +96,12 @@ DecodeStatus decode_file_header(Bytes bytes, FileHeader& header) {
 }
 
 DecodeStatus decode_block_header(Bytes bytes, const FileHeader& file, std::uint64_t offset,
-                                 BlockHeader& header) {
+                                 BlockHeader& header, Checksum checksum) {
   if (const DecodeStatus status = copy_header(bytes, header); status != DecodeStatus::kOk) {
     return status;
   }
-  if (seal_block_header(header, file, offset).checksum != header.checksum) {
+  if (checksum != Checksum::kValid &&
+      seal_block_header(header, file, offset).checksum != header.checksum) {
     return DecodeStatus::kHeaderChecksumMismatch;
   }
   return is_consistent(header, offset) ? DecodeStatus::kOk : DecodeStatus::kInvalidContent;

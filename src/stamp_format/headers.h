@@ -17,11 +17,15 @@ using Bytes = std::span<const std::byte>;
 [[nodiscard]] BlockHeader seal_block_header(BlockHeader header, const FileHeader& file,
                                             std::uint64_t offset);
 
+/// kValid saves the check of bytes that have passed it before.
+enum class Checksum : std::uint8_t { kUnknown, kValid };
+
 /// These decode a prefix of `bytes`. `header` is unspecified unless the result is kOk.
 [[nodiscard]] DecodeStatus decode_file_header(Bytes bytes, FileHeader& header);
 /// `offset` is the position of `bytes` in the file that starts with `file`.
 [[nodiscard]] DecodeStatus decode_block_header(Bytes bytes, const FileHeader& file,
-                                               std::uint64_t offset, BlockHeader& header);
+                                               std::uint64_t offset, BlockHeader& header,
+                                               Checksum checksum = Checksum::kUnknown);
 
 /// Checks that `next` can directly follow `previous`. Pass BlockHeader{} before the first block.
 [[nodiscard]] DecodeStatus check_sequence(const BlockHeader& previous, const BlockHeader& next);

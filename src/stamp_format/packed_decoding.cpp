@@ -20,33 +20,85 @@ struct FieldRanges {
 
 constexpr std::int64_t kQuarterRange = 0x4000;
 
-/// Overwrites up to kLaneCount - 1 words after the `count` ones, of which there is at least one.
-CURLEW_SIMD_CLONES FieldRanges measure_fields(std::uint64_t* words, std::size_t count) {
-  using Fields [[gnu::vector_size(sizeof(Lanes))]] = std::uint16_t;
-  std::fill_n(words + count, kLaneCount - 1, words[0]);
-  Fields minima = ~Fields{};
-  Fields maxima{};
-  for (std::size_t index = 0; index < count; index += kLaneCount) {
-    Lanes lanes;
-    load_lanes(words + index, lanes);
-    const auto fields = reinterpret_cast<Fields>(lanes);
-    minima = fields < minima ? fields : minima;
-    maxima = fields > maxima ? fields : maxima;
-  }
-  FieldRanges ranges{{UINT16_MAX, UINT16_MAX, UINT16_MAX, UINT16_MAX}, {}};
-  for (std::size_t index = 0; index < 4 * kLaneCount; ++index) {
-    ranges.minima[index % 4] = std::min<std::uint16_t>(ranges.minima[index % 4], minima[index]);
-    ranges.maxima[index % 4] = std::max<std::uint16_t>(ranges.maxima[index % 4], maxima[index]);
-  }
-  return ranges;
-}
-
-/// Replaces each word by the sum of `first` and the words up to it, each increased by `step`.
-void accumulate_words(std::uint64_t first, std::uint64_t step, std::span<std::uint64_t> words) {
+class FieldMeter {
+ public:
+  /// `words` has room for kLaneCount - 1 further ones, and `count` is not 0.
+  [[gnu::always_inline]] void add_words(std::uint64_t* words, std::size_t count) {
+    std::fill_n(words + count, kLaneCount - 1, words[0]);
+    Fields minima = minima_;
+    Fields maxima = maxima_;
 #pragma GCC unroll 4
-  for (std::uint64_t& word : words) {
-    word = first += word + step;
+    for (std::size_t index = 0; index < count; index += kLaneCount) {
+      Lanes lanes;
+      load_lanes(words + index, lanes);
+      const auto fields = reinterpret_cast<Fields>(lanes);
+      minima = fields < minima ? fields : minima;
+      maxima = fields > maxima ? fields : maxima;
+    }
+    minima_ = minima;
+    maxima_ = maxima;
   }
+
+  [[nodiscard, gnu::always_inline]] FieldRanges get_ranges() const {
+    FieldRanges ranges{{UINT16_MAX, UINT16_MAX, UINT16_MAX, UINT16_MAX}, {}};
+    for (std::size_t index = 0; index < 4 * kLaneCount; ++index) {
+      ranges.minima[index % 4] = std::min<std::uint16_t>(ranges.minima[index % 4], minima_[index]);
+      ranges.maxima[index % 4] = std::max<std::uint16_t>(ranges.maxima[index % 4], maxima_[index]);
+    }
+    return ranges;
+  }
+
+ private:
+  using Fields [[gnu::vector_size(sizeof(Lanes))]] = std::uint16_t;
+
+  Fields minima_ = ~Fields{};
+  Fields maxima_{};
+};
+
+/// The differences of one word of each event.
+struct WordDeltas {
+  Planes planes;
+  std::uint64_t first_word;
+  std::uint64_t step;  ///< What each difference lacks.
+};
+
+/// Stores `count` words at every `stride`-th of `output`. Returns the ranges of the differences and
+/// of the words. The output misses the cache, so it is prefetched a tile at a time.
+CURLEW_SIMD_CLONES std::pair<FieldRanges, FieldRanges> decode_words(WordDeltas deltas,
+                                                                    std::size_t count,
+                                                                    std::size_t stride,
+                                                                    std::uint64_t* output) {
+  constexpr std::size_t kTileSize = 256;
+  constexpr std::size_t kLineSize = 8;
+  alignas(64) std::array<std::uint64_t, kTileSize + kLineSize> tile{};
+  FieldMeter delta_meter;
+  FieldMeter word_meter;
+  std::uint64_t word = tile[0] = output[0] = deltas.first_word;
+  word_meter.add_words(tile.data(), 1);
+  for (std::size_t first = 1; first < count; first += kTileSize) {
+    const std::size_t size = std::min(kTileSize, count - first);
+    interleave_planes(deltas.planes, size, tile.data());
+    for (const std::uint8_t*& plane : deltas.planes) {
+      plane += size;
+    }
+    delta_meter.add_words(tile.data(), size);
+    for (std::size_t line = 0; line < size; line += kLineSize) {
+      __builtin_prefetch(output + (first + line) * stride, 1);
+#pragma GCC unroll 8
+      for (std::size_t index = 0; index < kLineSize; ++index) {
+        tile[line + index] = word += tile[line + index] + deltas.step;
+      }
+    }
+    word_meter.add_words(tile.data(), size);
+    if (stride == 1) {
+      std::copy_n(tile.data(), size, output + first);
+    } else {
+      for (std::size_t index = 0; index < size; ++index) {
+        output[(first + index) * stride] = tile[index];
+      }
+    }
+  }
+  return {delta_meter.get_ranges(), word_meter.get_ranges()};
 }
 
 /// Returns the largest distance, or std::nullopt if the field overflowed or a distance is negative.
@@ -90,20 +142,18 @@ std::optional<DecodedSummary> PayloadDecoder::decode_packed(OpenBlock& block,
   const Planes time_planes = times.list_planes(0, count - 1, buffers[0]);
   const Planes earliest_planes = earliest.list_planes(0, count - 1, buffers[1]);
   const Planes latest_planes = latest.list_planes(0, count - 1, buffers[2]);
-  std::uint64_t* const words = values_.data();
-  words[0] = 0;
-  interleave_planes({time_planes[0], time_planes[1], time_planes[2], time_planes[3],
-                     earliest_planes[0], earliest_planes[1], latest_planes[0], latest_planes[1]},
-                    count - 1, words + 1);
-  const FieldRanges deltas = measure_fields(words, count);
-  words[0] = PackedEvents::kInitialOffset << PackedEvents::kEarliestShift |
-             PackedEvents::kInitialOffset << PackedEvents::kLatestShift;
-  accumulate_words(words[0],
-                   times.header.min_delta +
-                       (earliest.header.min_delta << PackedEvents::kEarliestShift) +
-                       (latest.header.min_delta << PackedEvents::kLatestShift),
-                   {words + 1, count - 1});
-  const FieldRanges sums = measure_fields(words, count);
+  events.has_id_words = event_ids.header.bit_count != 0;
+  const std::size_t stride = events.has_id_words ? 2 : 1;
+  events.words.clear();
+  events.words.resize(stride * count);
+  const auto [deltas, sums] = decode_words(
+      {{time_planes[0], time_planes[1], time_planes[2], time_planes[3], earliest_planes[0],
+        earliest_planes[1], latest_planes[0], latest_planes[1]},
+       PackedEvents::kInitialOffset << PackedEvents::kEarliestShift |
+           PackedEvents::kInitialOffset << PackedEvents::kLatestShift,
+       times.header.min_delta + (earliest.header.min_delta << PackedEvents::kEarliestShift) +
+           (latest.header.min_delta << PackedEvents::kLatestShift)},
+      count, stride, events.words.data());
   const auto max_earliest_ns = check_distances(earliest.header, 2, deltas, sums);
   const auto max_latest_ns = check_distances(latest.header, 3, deltas, sums);
   events.base = {times.header.first_value,
@@ -112,27 +162,16 @@ std::optional<DecodedSummary> PayloadDecoder::decode_packed(OpenBlock& block,
   if (deltas.maxima[1] >= kQuarterRange || sums.maxima[1] >= 2 * kQuarterRange ||
       !max_earliest_ns || !max_latest_ns ||
       std::max(*max_earliest_ns, *max_latest_ns) > header.totals.max_distance_ns ||
-      events.base.get_time_ns(words[count - 1]) > header.totals.max_time_ns) {
+      events.get_time_ns(count - 1) > header.totals.max_time_ns) {
+    events.words = PackedEvents::Words(events.words.get_allocator());
     return std::nullopt;
   }
 
   events.first_id = event_ids.header.first_value;
   events.id_step = event_ids.header.min_delta;
-  events.has_id_words = event_ids.header.bit_count != 0;
   if (events.has_id_words) {
-    std::uint64_t* const id_deltas = words + count;
-    id_deltas[0] = 0 - events.id_step;
-    interleave_planes(event_ids.list_planes(0, count - 1, buffers[0]), count - 1, id_deltas + 1);
-    std::uint64_t* const pairs = id_deltas + count;
-    std::uint64_t event_id = events.first_id;
-    const std::uint64_t id_step = events.id_step;
-    for (std::size_t index = 0; index < count; ++index) {
-      pairs[2 * index] = words[index];
-      pairs[2 * index + 1] = event_id += id_deltas[index] + id_step;
-    }
-    events.words.assign(pairs, pairs + 2 * count);
-  } else {
-    events.words.assign(words, words + count);
+    decode_words({event_ids.list_planes(0, count - 1, buffers[0]), events.first_id, events.id_step},
+                 count, stride, events.words.data() + 1);
   }
   block = {};  // The next block, of any file, reuses the memory while it is in the cache.
   return DecodedSummary{true, *max_earliest_ns, *max_latest_ns};

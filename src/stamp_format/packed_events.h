@@ -8,6 +8,16 @@
 
 namespace curlew::stamp_format {
 
+/// Leaves new words uninitialized, so that a decoder writes each one once.
+template <typename Word>
+struct UninitializedAllocator : std::pmr::polymorphic_allocator<Word> {
+  using std::pmr::polymorphic_allocator<Word>::polymorphic_allocator;
+  using std::pmr::polymorphic_allocator<Word>::construct;
+
+  void construct(Word* /*word*/) const {}
+  [[nodiscard]] UninitializedAllocator select_on_container_copy_construction() const { return {}; }
+};
+
 /// Synchronized events in time order, in 8 bytes each, or 16 unless their identifiers have a
 /// constant step. The merge of thousands of files is limited by memory traffic, so it keeps its
 /// decoded events in this form.
@@ -24,6 +34,8 @@ struct PackedEvents {
   /// The first event's offset of both distances, which lets them fall as well as rise.
   static constexpr std::uint64_t kInitialOffset = 0x8000;
   static constexpr std::uint64_t kMinOffset = 0x4000;
+
+  using Words = std::vector<std::uint64_t, UninitializedAllocator<std::uint64_t>>;
 
   /// All arithmetic is modulo 2^64.
   struct Base {
@@ -61,7 +73,7 @@ struct PackedEvents {
   std::uint64_t first_id = 0;
   std::uint64_t id_step = 0;
   bool has_id_words = false;  ///< Each event has a second word, which is its identifier.
-  std::pmr::vector<std::uint64_t> words;
+  Words words;
 };
 
 }  // namespace curlew::stamp_format

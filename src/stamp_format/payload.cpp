@@ -216,13 +216,15 @@ PayloadDecoder::PayloadDecoder(ChecksumFunction compute_crc)
   }
 }
 
-DecodeStatus PayloadDecoder::open_block(const BlockHeader& header, Bytes bytes, OpenBlock& block) {
+DecodeStatus PayloadDecoder::open_block(const BlockHeader& header, Bytes bytes, OpenBlock& block,
+                                        Checksum checksum) {
   block.header_ = {};
   block.read_count_ = 0;
   if (bytes.size() < header.payload_size) {
     return DecodeStatus::kTruncated;
   }
-  if (compute_crc_(bytes.first(header.payload_size)) != header.payload_checksum) {
+  if (checksum != Checksum::kValid &&
+      compute_crc_(bytes.first(header.payload_size)) != header.payload_checksum) {
     return DecodeStatus::kPayloadChecksumMismatch;
   }
   if (header.event_count == 0) {

@@ -68,7 +68,8 @@ class PayloadDecoder {
   /// come from decode_block_header(). decode_next() fills `events`, which is no longer than the
   /// unread count, and is unspecified unless the result is kOk. The events are then within the
   /// limits that `header` states. Either function can find invalid contents.
-  [[nodiscard]] DecodeStatus open_block(const BlockHeader& header, Bytes bytes, OpenBlock& block);
+  [[nodiscard]] DecodeStatus open_block(const BlockHeader& header, Bytes bytes, OpenBlock& block,
+                                        Checksum checksum = Checksum::kUnknown);
   [[nodiscard]] DecodeStatus decode_next(OpenBlock& block, std::span<RecordedEvent> events);
 
   /// Decodes the whole of an unread `block` into `events`. Returns std::nullopt, and leaves `block`

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/checksum.h"
+#include "common/prefetch.h"
 
 namespace curlew {
 namespace {
@@ -26,6 +27,9 @@ using stamp_format::LocatedBlock;
 Result<stamp_format::Bytes> BlockCursor::read_range(std::uint64_t offset, std::size_t size) {
   offset = std::min(offset, end_offset_);
   size = std::min(size, end_offset_ - offset);
+  if (!verified_bytes_.empty()) {
+    return verified_bytes_.last(end_offset_ - offset).first(size);
+  }
   const std::uint64_t buffer_end = buffer_offset_ + buffer_.size();
   if (offset < buffer_offset_ || offset + size > buffer_end) {
     const std::size_t kept_size =
@@ -64,10 +68,12 @@ Result<std::optional<LocatedBlock>> BlockCursor::peek_block() {
     if (next_range_index_ == ranges_->size()) {
       return std::nullopt;
     }
-    const ByteRange range = (*ranges_)[next_range_index_++];
+    const BlockBytes range = (*ranges_)[next_range_index_++];
     lacks_predecessor_ = range.begin_offset != offset_;
     offset_ = range.begin_offset;
     end_offset_ = range.end_offset;
+    verified_bytes_ = {range.verified_bytes,
+                       range.verified_bytes != nullptr ? end_offset_ - offset_ : 0};
   }
   if (previous_.kind != stamp_format::BlockKind::kOrdinary) {
     if (offset_ < file_.get_size()) {
@@ -78,7 +84,8 @@ Result<std::optional<LocatedBlock>> BlockCursor::peek_block() {
   }
   CURLEW_ASSIGN_OR_RETURN(const auto bytes, read_range(offset_, sizeof(BlockHeader)));
   LocatedBlock block{offset_};
-  DecodeStatus status = decode_block_header(bytes, file_header_, offset_, block.header);
+  DecodeStatus status =
+      decode_block_header(bytes, file_header_, offset_, block.header, get_checksum_state());
   if (status == DecodeStatus::kOk && !lacks_predecessor_) {
     status = check_sequence(previous_, block.header);
   }
@@ -91,8 +98,11 @@ Result<std::optional<LocatedBlock>> BlockCursor::peek_block() {
 Result<> BlockCursor::open_block(const LocatedBlock& block) {
   CURLEW_ASSIGN_OR_RETURN(const auto payload, read_range(block.offset + sizeof(BlockHeader),
                                                          block.header.payload_size));
+  if (!verified_bytes_.empty()) {
+    prefetch_range(payload);  // Zstandard reads its streams backward.
+  }
   if (const DecodeStatus status =
-          get_thread_decoder().open_block(block.header, payload, open_block_);
+          get_thread_decoder().open_block(block.header, payload, open_block_, get_checksum_state());
       status != DecodeStatus::kOk) {
     return make_block_error(status);
   }

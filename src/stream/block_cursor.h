@@ -10,6 +10,12 @@
 
 namespace curlew {
 
+/// Whole blocks of a file.
+struct BlockBytes : ByteRange {
+  /// Their bytes, if they are in memory and have valid checksums.
+  const std::byte* verified_bytes = nullptr;
+};
+
 /// Reads the blocks of a stamp file of version 3, and checks each against its predecessor.
 class BlockCursor {
  public:
@@ -17,7 +23,7 @@ class BlockCursor {
   /// With `ranges`, which must also outlive it, it reads only their blocks, and the last one need
   /// not end its file. None of them is empty.
   BlockCursor(InputFile& file, const stamp_format::FileHeader& header,
-              const std::vector<ByteRange>* ranges = nullptr)
+              const std::vector<BlockBytes>* ranges = nullptr)
       : file_(file),
         file_header_(header),
         ranges_(ranges),
@@ -53,13 +59,18 @@ class BlockCursor {
  private:
   /// Returns fewer bytes only at the end of the file.
   Result<stamp_format::Bytes> read_range(std::uint64_t offset, std::size_t size);
+  [[nodiscard]] stamp_format::Checksum get_checksum_state() const {
+    return verified_bytes_.empty() ? stamp_format::Checksum::kUnknown
+                                   : stamp_format::Checksum::kValid;
+  }
   [[nodiscard]] tl::unexpected<Error> make_block_error(stamp_format::DecodeStatus status) const;
 
   InputFile& file_;
   stamp_format::FileHeader file_header_;
-  const std::vector<ByteRange>* ranges_;
+  const std::vector<BlockBytes>* ranges_;
   std::size_t next_range_index_ = 0;
-  std::uint64_t end_offset_;  ///< Of the file or the current range.
+  std::uint64_t end_offset_;            ///< Of the file or the current range.
+  stamp_format::Bytes verified_bytes_;  ///< Of the current range, if it has them.
   std::uint64_t offset_ = sizeof(stamp_format::FileHeader);
   stamp_format::BlockHeader previous_;
   stamp_format::OpenBlock open_block_;

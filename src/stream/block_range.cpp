@@ -1,6 +1,5 @@
 #include "stream/block_range.h"
 
-#include "stream/block_cursor.h"
 #include "stream/block_stamp_reader.h"
 
 namespace curlew {
@@ -87,13 +86,18 @@ BlockRange BlockRange::from_input(const SliceInput& input) {
   BlockRange range{
       .header = input.header,
       .path = input.path,
-      .ranges = input.ranges,
       .read_range = input.read_range,
       .totals = input.last_header.totals,
       .reference = input.reference.has_value() ? input.reference : input.last_header.reference,
       .initial_time_ns = input.initial_time_ns};
-  std::erase_if(range.ranges,
-                [](ByteRange bytes) { return bytes.begin_offset >= bytes.end_offset; });
+  for (std::size_t index = 0; index < input.ranges.size(); ++index) {
+    if (const ByteRange bytes = input.ranges[index]; bytes.begin_offset < bytes.end_offset) {
+      const bool is_in_memory =
+          index < input.range_bytes.size() &&
+          input.range_bytes[index].size() == bytes.end_offset - bytes.begin_offset;
+      range.ranges.push_back({bytes, is_in_memory ? input.range_bytes[index].data() : nullptr});
+    }
+  }
   return range;
 }
 

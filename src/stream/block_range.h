@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "stream/batch_queue.h"
+#include "stream/block_cursor.h"
 #include "stream/slice_merge.h"
 #include "stream/stamp_reader.h"
 
@@ -19,7 +20,7 @@ struct BlockRange {
 
   stamp_format::FileHeader header;
   std::string path;
-  std::vector<ByteRange> ranges;  ///< None is empty.
+  std::vector<BlockBytes> ranges;  ///< None is empty.
   RangeReadFunction read_range;
   stamp_format::FileTotals totals;  ///< Of the whole file. A block that exceeds them is a defect.
   stamp_format::ReferencePoint reference;

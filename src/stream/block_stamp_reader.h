@@ -12,7 +12,7 @@ class BlockStampReader : public StampReader {
   /// `ranges` are as for BlockCursor.
   BlockStampReader(InputFile file, const MergeOptions& options,
                    const stamp_format::FileHeader& header, std::size_t event_id_column,
-                   std::optional<std::vector<ByteRange>> ranges = std::nullopt)
+                   std::optional<std::vector<BlockBytes>> ranges = std::nullopt)
       : StampReader(std::move(file), options),
         ranges_(std::move(ranges)),
         cursor_(get_input(), header, get_ranges()),
@@ -59,7 +59,7 @@ class BlockStampReader : public StampReader {
                                 std::int64_t max_earlier_time_ns);
 
  private:
-  [[nodiscard]] const std::vector<ByteRange>* get_ranges() const {
+  [[nodiscard]] const std::vector<BlockBytes>* get_ranges() const {
     return ranges_ ? &*ranges_ : nullptr;
   }
   /// Its totals describe the whole file, finished or not.
@@ -79,7 +79,7 @@ class BlockStampReader : public StampReader {
   Result<bool> append_events(EventBatch& batch, std::size_t max_count);
   void append_estimate(EventBatch& batch, const stamp_format::RecordedEvent& event);
 
-  std::optional<std::vector<ByteRange>> ranges_;
+  std::optional<std::vector<BlockBytes>> ranges_;
   BlockCursor cursor_;
   stamp_format::FileHeader header_;
   std::size_t event_id_column_;

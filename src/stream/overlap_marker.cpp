@@ -2,8 +2,8 @@
 
 #include <tbb/parallel_for.h>
 
+#include <algorithm>
 #include <ranges>
-#include <set>
 #include <span>
 #include <utility>
 
@@ -20,11 +20,14 @@ constexpr bool kIsLatest = std::is_same_v<Ends, LatestEnds>;
 
 OverlapMarker::OverlapMarker(std::vector<SourceOrder> sources, std::size_t max_byte_count)
     : sources_(std::move(sources)), queued_batches_(max_byte_count) {
-  std::set<std::uint32_t> clock_indices;
+  std::vector<std::uint32_t> clock_indices;
   for (const SourceOrder& source : sources_) {
     has_interfaces_ |= source.has_interfaces;
-    checks_ties_ |= !clock_indices.insert(source.clock_index).second || !source.has_ordered_ties;
+    checks_ties_ |= !source.has_ordered_ties;
+    clock_indices.push_back(source.clock_index);
   }
+  std::ranges::sort(clock_indices);
+  checks_ties_ |= std::ranges::adjacent_find(clock_indices) != clock_indices.end();
 }
 
 std::uint32_t OverlapMarker::get_overlap_group(std::uint32_t source_index) const {

@@ -74,6 +74,8 @@ class OverlapMarker {
   [[nodiscard]] Result<std::optional<EventBatch>> release_batch(
       std::optional<std::uint64_t> lookahead_ns);
 
+  [[nodiscard]] const std::vector<SourceOrder>& get_source_orders() const { return sources_; }
+
   /// Counts the released events only.
   [[nodiscard]] std::uint64_t get_uncertain_count() const { return uncertain_count_; }
 

@@ -43,7 +43,7 @@ class PackedQueue {
  public:
   /// `pool` must outlive the queue.
   explicit PackedQueue(std::pmr::memory_resource& pool)
-      : staged_{.words = std::pmr::vector<std::uint64_t>(&pool)} {}
+      : staged_{.words = stamp_format::PackedEvents::Words(&pool)} {}
 
   /// Returns the object that the caller overwrites before push_staged_events().
   [[nodiscard]] stamp_format::PackedEvents& get_staged_events() { return staged_; }

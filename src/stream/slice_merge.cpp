@@ -16,6 +16,7 @@ namespace {
 /// Returns the files of the inputs and of the previous revisions, in the order of the directory.
 Result<std::vector<SliceFile>> list_slice_files(const SliceRequest& request) {
   std::vector<SliceFile> entries;
+  entries.reserve(request.inputs.size());
   for (const PreviousRevision& revision : request.previous) {
     const SliceDirectory& previous = revision.reader->get_directory();
     if (previous.from_ns != request.from_ns || previous.to_ns != request.to_ns) {
@@ -32,9 +33,11 @@ Result<std::vector<SliceFile>> list_slice_files(const SliceRequest& request) {
     entries.push_back({{input.source, input.header, input.last_header.totals.clock_id}, &input});
   }
   const auto get_order = [](const SliceFile& file) { return get_file_order(file.entry); };
-  std::ranges::stable_sort(entries, {}, get_order);
+  std::vector<std::reference_wrapper<SliceFile>> sorted_entries(entries.begin(), entries.end());
+  std::ranges::stable_sort(sorted_entries, {}, get_order);
   std::vector<SliceFile> files;
-  for (SliceFile& file : entries) {
+  files.reserve(entries.size());
+  for (SliceFile& file : sorted_entries) {
     if (files.empty() || get_order(files.back()) != get_order(file)) {
       files.push_back(std::move(file));
     } else if (files.back().input != nullptr || file.input == nullptr) {
@@ -86,8 +89,8 @@ void raise_distances(SliceTotals& totals, const auto& other) {
 
 Result<SliceResult> merge_slice_files(const SliceRequest& request, std::span<const SliceFile> files,
                                       const ByteWriteFunction& write_bytes) {
-  std::vector<BlockRange> ranges;
-  std::ranges::transform(files, std::back_inserter(ranges), make_block_range);
+  std::vector<BlockRange> ranges(files.size());
+  std::ranges::transform(files, ranges.begin(), make_block_range);
   std::optional<SliceRevision> revision;
   SliceResult result{.directory = {request.from_ns, request.to_ns}};
   SliceTotals& totals = result.directory.totals;
@@ -109,6 +112,7 @@ Result<SliceResult> merge_slice_files(const SliceRequest& request, std::span<con
   SliceWriter writer(files.size(), write_bytes, clock_indices);
   CURLEW_RETURN_IF_ERROR(revision ? revision->write_events(merger, writer)
                                   : write_segments(merger, request, writer));
+  result.directory.files.reserve(files.size());
   result.inputs.resize(request.inputs.size());
   for (std::size_t index = 0; index < files.size(); ++index) {
     const MergeSource& source = merger.get_sources()[index];

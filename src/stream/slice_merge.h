@@ -28,6 +28,9 @@ struct SliceInput {
   /// Called for parts of one range at a time, in ascending order, about a block each. A revision,
   /// and a file with counter events, read the ranges twice. An error ends only this input.
   RangeReadFunction read_range;
+  /// Optionally the bytes of each range, whose blocks have valid checksums. The merge decodes them
+  /// in place, and calls `read_range` only for a range whose element is missing or empty.
+  std::vector<stamp_format::Bytes> range_bytes;
   /// Places counter events: the writer's first estimate or, without one, the one with the lowest
   /// counter among the writers of its host name and boot. The default is that of `last_header`.
   stamp_format::ReferencePoint reference;

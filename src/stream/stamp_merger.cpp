@@ -3,7 +3,7 @@
 #include <tbb/parallel_for.h>
 
 #include <algorithm>
-#include <map>
+#include <unordered_map>
 
 #include "common/duration_text.h"
 #include "stream/source_identity.h"
@@ -13,7 +13,15 @@ namespace {
 
 /// The index of a clock is that of its first source.
 std::vector<OverlapMarker::SourceOrder> identify_clocks(std::span<const MergeSource> sources) {
-  std::map<std::pair<std::string, std::uint32_t>, std::uint32_t> host_clocks;
+  // Clones of a running virtual machine share a boot identifier, but not a host name.
+  using ClockKey = std::tuple<std::string_view, std::string_view, std::uint32_t>;
+  const auto hash_key = [](const ClockKey& key) {
+    const std::hash<std::string_view> hash;
+    return hash(std::get<0>(key)) + 3 * hash(std::get<1>(key)) + std::get<2>(key);
+  };
+  std::pmr::monotonic_buffer_resource memory;
+  std::pmr::unordered_map<ClockKey, std::uint32_t, decltype(hash_key)> host_clocks(sources.size(),
+                                                                                   &memory);
   std::vector<OverlapMarker::SourceOrder> orders(sources.size());
   for (std::uint32_t index = 0; index < sources.size(); ++index) {
     const SourceSummary& source = sources[index].get_summary();
@@ -22,11 +30,12 @@ std::vector<OverlapMarker::SourceOrder> identify_clocks(std::span<const MergeSou
     orders[index].has_interfaces = sources[index].get_reader().has_interfaces();
     orders[index].clock_index = index;
     if (source.page_id != 0) {
-      // Clones of a running virtual machine share a boot identifier.
-      const std::string host_key = source.boot_id + source.host_name;
-      auto& stored = host_clocks.try_emplace({host_key, source.page_id}, index).first->second;
-      auto& unmasked =
-          host_clocks.try_emplace({host_key, source.unmasked_page_id}, index).first->second;
+      const auto find_clock = [&](std::uint32_t page_id) -> std::uint32_t& {
+        return host_clocks.try_emplace({source.boot_id, source.host_name, page_id}, index)
+            .first->second;
+      };
+      std::uint32_t& stored = find_clock(source.page_id);
+      std::uint32_t& unmasked = find_clock(source.unmasked_page_id);
       orders[index].clock_index = stored = unmasked = std::min(stored, unmasked);
     }
   }
@@ -110,16 +119,16 @@ StampMerger StampMerger::open_ranges(std::span<const BlockRange> ranges,
   shared->options = options;
   std::vector<MergeSource> sources;
   sources.reserve(ranges.size());
-  for (const BlockRange& range : ranges) {
-    sources.emplace_back(open_block_range(range, shared->options), shared->options,
+  std::vector<std::unique_ptr<StampReader>> readers(ranges.size());
+  tbb::parallel_for(std::size_t{0}, ranges.size(), [&](std::size_t index) {
+    readers[index] = open_block_range(ranges[index], shared->options);
+  });
+  for (std::unique_ptr<StampReader>& reader : readers) {
+    sources.emplace_back(std::move(reader), shared->options,
                          options.buffer_byte_count / ranges.size(), shared->scratch_file,
                          *shared->packed_pool);
   }
   return {std::move(shared), std::move(sources), options};
-}
-
-std::vector<OverlapMarker::SourceOrder> StampMerger::list_source_orders() const {
-  return identify_clocks(sources_);
 }
 
 Result<std::int64_t> StampMerger::sample_time_ns() {

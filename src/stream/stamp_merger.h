@@ -52,7 +52,9 @@ class StampMerger {
   /// For a caller that merges the sources itself, and does not call read_batch().
   [[nodiscard]] std::span<MergeSource> get_sources() { return sources_; }
   [[nodiscard]] std::pmr::memory_resource& get_pool() { return *shared_->packed_pool; }
-  [[nodiscard]] std::vector<OverlapMarker::SourceOrder> list_source_orders() const;
+  [[nodiscard]] std::vector<OverlapMarker::SourceOrder> list_source_orders() const {
+    return marker_.get_source_orders();
+  }
 
  private:
   /// What the sources refer to.

@@ -4,7 +4,6 @@
 #include <cstring>
 #include <numeric>
 
-#include "common/prefetch.h"
 #include "stamp_format/simd_lanes.h"
 
 namespace curlew {
@@ -27,12 +26,19 @@ class DigitSort {
   [[gnu::always_inline]] void move_keys(std::span<const SortKey> input, SortKey* output) const {
     const DigitSort sort = *this;  // The stores cannot change a copy.
     std::exclusive_scan(offsets_, offsets_ + mask_ + 1, offsets_, 0U);
+    const auto get_offset = [&](std::size_t index) -> std::uint32_t& {
+      return sort.offsets_[input[index] >> sort.shift_ & sort.mask_];
+    };
+    constexpr std::size_t kPrefetchDistance = 16;
+    std::size_t index = 0;
 #pragma GCC unroll 4
-    for (const SortKey key : input) {
-      SortKey* const target = output + sort.offsets_[key >> sort.shift_ & sort.mask_]++;
-      *target = key;
+    for (; index + kPrefetchDistance < input.size(); ++index) {
       // Stores complete in order, so their cache misses would not overlap.
-      prefetch_offset(target, kCacheLineSize);
+      __builtin_prefetch(output + get_offset(index + kPrefetchDistance), 1);
+      output[get_offset(index)++] = input[index];
+    }
+    for (; index < input.size(); ++index) {
+      output[get_offset(index)++] = input[index];
     }
   }
 

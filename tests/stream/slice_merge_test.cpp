@@ -190,6 +190,13 @@ TEST_P(SliceMergeTest, SmallSegmentsEqualBatchMerge) {
     expect_batch_result(bytes);
     request.buffer_byte_count = 1 << 20;
     request.thread_count = 3;
+    for (std::size_t index = 0; index < files.size(); ++index) {
+      for (const auto [begin_offset, end_offset] : request.inputs[index].ranges) {
+        request.inputs[index].range_bytes.push_back(
+            as_bytes(std::span(files[index].bytes))
+                .subspan(begin_offset, draw_below(4) == 0 ? 0 : end_offset - begin_offset));
+      }
+    }
     EXPECT_EQ(merge_to_bytes(request), bytes);
   }
 }
