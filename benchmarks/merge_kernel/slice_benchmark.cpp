@@ -25,6 +25,9 @@ struct Workload {
   double event_rate = 2e6;
   std::int64_t disorder_ns = 0;
   std::int64_t resolution_ns = 1;
+  double burst_share = 0;
+  std::uint32_t host_count = UINT32_MAX;
+  double busy_factor = 10;
   bool has_random_ids = false;
   std::uint64_t seed = 1;
   int thread_count = 1;
@@ -33,9 +36,17 @@ struct Workload {
   bool checks_records = false;
   int merge_count = 0;
 
-  /// In each hundred sources, the last one is ten times as busy, and the nine before it are idle.
+  /// In each hundred sources, the last one is the busy one, and the nine before it are idle.
   [[nodiscard]] double get_rate(std::uint32_t source) const {
-    return event_rate * (source % 100 == 99 ? 10 : source % 100 >= 90 ? 0 : 1);
+    return event_rate * (source % 100 == 99 ? busy_factor : source % 100 >= 90 ? 0 : 1);
+  }
+  /// Maps a fraction of the events to a fraction of the slice, whose middle 1% has the burst.
+  [[nodiscard]] double apply_burst(double fraction) const {
+    constexpr double kBurstLength = 0.01;
+    const double burst_part = std::clamp(fraction - (1 - burst_share) / 2, 0.0, burst_share);
+    return burst_share == 0 ? fraction
+                            : burst_part / burst_share * kBurstLength +
+                                  (fraction - burst_part) / (1 - burst_share) * (1 - kBurstLength);
   }
   [[nodiscard]] std::int64_t get_end_ns() const {
     return kStartNs +
@@ -63,7 +74,8 @@ std::vector<RecordedEvent> draw_events(const Workload& workload, std::uint32_t s
   const double base_bound_ns = 20'000 + 25'000 * fraction(random);
   const auto duration_ns = static_cast<double>(workload.get_end_ns() - kStartNs);
   for (double elapsed_ns = gap_ns(random); elapsed_ns < duration_ns; elapsed_ns += gap_ns(random)) {
-    auto offset_ns = static_cast<std::int64_t>(elapsed_ns);
+    auto offset_ns =
+        static_cast<std::int64_t>(duration_ns * workload.apply_burst(elapsed_ns / duration_ns));
     if (workload.disorder_ns > 0 && random() % 16 == 0) {
       offset_ns -= std::min(offset_ns, static_cast<std::int64_t>(random() % workload.disorder_ns));
     }
@@ -190,7 +202,7 @@ Result<int> run_workload(const Workload& workload) {
     }
     stamp_format::FileHeader header{.writer_id = source + 1, .boot_id = {1}};
     const std::string name = fmt::format("{:06}", source);
-    std::ranges::copy(name, header.host_name.begin());
+    std::ranges::copy(fmt::format("{:06}", source % workload.host_count), header.host_name.begin());
     stamp_format::FileEncoder encoder(header);
     // A writer ends a block at least twice a second.
     append_events(encoder, events,
@@ -233,6 +245,11 @@ void define_slice_benchmark(Command& program) {
   program.add_option("--rate", workload.event_rate, "Mean events a second of a source");
   program.add_option("--disorder-ns", workload.disorder_ns, "Delay of every 16th event, at most");
   program.add_option("--resolution-ns", workload.resolution_ns, "Times are multiples of this");
+  program.add_option("--burst", workload.burst_share,
+                     "Share of the events in 1% of the slice; below 1");
+  program.add_option("--hosts", workload.host_count,
+                     "Number of clocks; the default is one for each source");
+  program.add_option("--busy-factor", workload.busy_factor, "Relative rate of every 100th source");
   program.add_flag("--random-ids", workload.has_random_ids, "Draw 64-bit event identifiers");
   program.add_option("--seed", workload.seed, "Seed of the events");
   program.add_option("--threads", workload.thread_count, "Threads of one merge");

@@ -12,13 +12,13 @@ void MergeQueue::run_merge(const SliceJob& job, SliceRequest& request,
       memory_size_ - std::min(cost.file_memory_size, memory_size_ / 2);
   const auto max_thread_count = static_cast<int>(std::clamp<std::size_t>(
       std::min(cost.segment_count, max_buffer_size / kMergeThreadMemorySize), 1,
-      request.previous.empty() ? thread_count_ : 1));
+      request.previous.empty() || request.inputs.empty() ? thread_count_ : 1));
   // A thread has several segments in a round if it can, because each round ends with idle threads.
   request.buffer_byte_count = std::min(
       max_buffer_size,
       kMergeThreadMemorySize * std::min<std::size_t>(cost.segment_count, 3 * max_thread_count));
   const std::size_t memory_size = cost.file_memory_size + request.buffer_byte_count;
-  const bool is_small = request.previous.empty() && cost.segment_count <= 4;
+  const bool is_small = cost.segment_count <= 4;
 
   std::unique_lock lock(mutex_);
   const auto ticket = tickets_.emplace(job.kind, job.slice_index);

@@ -27,10 +27,6 @@ class MergeQueue {
   void run_merge(const SliceJob& job, SliceRequest& request, const std::function<void()>& merge);
 
   void set_backlog(std::size_t /*slice_count*/) {}
-  void run_merge(const SliceJob& job, const std::function<void(int)>& merge) {
-    SliceRequest request;
-    run_merge(job, request, [&] { merge(1); });
-  }
 
  private:
   int thread_count_;
