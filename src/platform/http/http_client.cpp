@@ -370,8 +370,7 @@ Result<std::unique_ptr<HttpClient>> HttpClient::create(const HttpCredentials& cr
   TlsContext tls_context(credentials);
   // An invalid file is an input error, and not a failure of every server. The system's authorities
   // take 30 ms to parse, so without a file they wait for the first handshake.
-  if (!credentials.ca_path.empty() || !credentials.certificate_path.empty() ||
-      !credentials.key_path.empty()) {
+  if (credentials.has_tls_file()) {
     CURLEW_RETURN_IF_ERROR(tls_context.load_files());
   }
   return std::make_unique<EpollHttpClient>(credentials, std::move(tls_context),
