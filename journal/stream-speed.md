@@ -23,3 +23,14 @@ So the mergers were busy, or waited for one thread or one peer. Each needs less 
 One machine has a third of the cores that the sources, mergers and checking readers of 1 billion events a second need, and no network or separate disks.
 Does the live stream hold that rate, from 500 hosts at the fleet's rate, through the power loss of a merger and of a source machine? If it does, does it hold 8 billion?
 The first question gets a run before the speed work, to show which resource ends first, and one after it.
+
+### Before
+
+a68c3bb6 had 16 source machines and 24 mergers of 4 cores, and 7 reader machines of 8, for 25 s with slices of 0.1 s. The machines' speeds differ by up to a factor of two, and their network is a tunnel that uses their cores.
+
+| Run | Latency: median, p99 (s) | Half, 90% and the last of the mergers have finished (s) | Shares of the mergers' cores | Why the last were last |
+| --- | --- | --- | --- | --- |
+| Live sources | 30, 46 | Not within 73 s | Computing 35%, kernel and tunnel 37%, stolen 5%, idle 23% | Two source machines lagged by 16 and 34 s. One had a third of its cores stolen, and each thread of a generator syncs for ten hosts in turn. |
+| Sources written in advance | 11.7, 15.7 | Merged at 28.3, 30.5 and 31.7; copied at 31.0, 33.2 and 33.5 | Computing 36%, kernel and tunnel 36%, stolen 4%, idle 24% | A slice took 3.5 s to merge and 2.9 s to copy. A reader downloaded its 170 MB before it printed. |
+
+The tunnel takes twice as much CPU time as the merger itself, so the second run needs more source machines, and counts on 150 MB/s for a machine.
