@@ -111,9 +111,6 @@ struct SliceData {
   bool operator==(const SliceData&) const = default;
 };
 
-/// A revision has at most this many layers, including the top one.
-inline constexpr std::size_t kMaxLayerCount = 8;
-
 /// Describes one revision of one slice.
 struct SliceManifest {
   StreamInterval interval;

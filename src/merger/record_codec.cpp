@@ -7,6 +7,7 @@
 
 #include "common/checksum.h"
 #include "common/field_codec.h"
+#include "stream/slice_layers.h"
 
 namespace curlew {
 

@@ -7,19 +7,57 @@
 #include "merger/block_buffer.h"
 #include "merger/slice_listing.h"
 #include "stamp_format/file_name.h"
+#include "stream/layer_merge.h"
+#include "stream/slice_layers.h"
 
 namespace curlew {
 namespace {
+
+constexpr std::uint64_t kMaxAlwaysVerifiedSize = std::uint64_t{8} << 20;
 
 SourceFileKey identify_file(const SliceSource& file) {
   return {file.source.substr(0, file.source.find('/')),
           {file.header.writer_id, file.header.file_index}};
 }
 
+Result<RangeReadFunction> open_range_reader(const std::filesystem::path& path) {
+  CURLEW_ASSIGN_OR_RETURN(FileDescriptor descriptor, open_file(path, O_RDONLY));
+  return [file = std::make_shared<FileDescriptor>(std::move(descriptor)), path](
+             std::uint64_t offset, std::span<std::byte> bytes) {
+    return read_exactly(*file, offset, bytes, path);
+  };
+}
+
+/// Returns which files of `directory` the revision takes from `base`. An input that continues one
+/// of them gets its name, because a renamed file keeps the `source` column of its earlier events.
+std::vector<bool> select_base_files(const MergeBase& base, const SliceDirectory& directory,
+                                    std::span<SliceInput> inputs) {
+  std::map<StampFileId, SliceInput*> inputs_by_id;
+  for (SliceInput& input : inputs) {
+    inputs_by_id.emplace(StampFileId{input.header.writer_id, input.header.file_index}, &input);
+  }
+  std::vector<bool> includes_file;
+  for (const SliceSource& file : directory.files) {
+    const SourceFileKey key = identify_file(file);
+    includes_file.push_back(std::ranges::binary_search(base.files, key));
+    if (const auto input = inputs_by_id.find(key.id);
+        includes_file.back() && input != inputs_by_id.end() &&
+        identify_file({input->second->source, input->second->header}) == key) {
+      input->second->source = file.source;
+    }
+  }
+  return includes_file;
+}
+
 }  // namespace
 
 Result<RevisionList> SliceBuilder::fetch_revisions() {
-  RevisionList list = context_.peers->fetch_revisions(job_.slice_index, context_.grid);
+  // A job that skips a slow peer is repeated as a check.
+  RevisionList list =
+      context_.peers->fetch_revisions(job_.slice_index, context_.grid,
+                                      job_.kind == JobKind::kNew        ? SlowMergers::kSkip
+                                      : job_.kind == JobKind::kRevision ? SlowMergers::kSkipIfFound
+                                                                        : SlowMergers::kAwait);
   auto manifest = context_.store->read_manifest(job_.slice_index);
   if (!manifest) {
     // Only a revision that is certainly damaged may be replaced without being included.
@@ -38,27 +76,62 @@ Result<RevisionList> SliceBuilder::fetch_revisions() {
     list.revisions.insert(list.revisions.begin(),
                           {context_.merger_index, true, std::move(**manifest)});
   }
+  local_ids_.clear();
+  peer_ids_.clear();
+  for (const StoredRevision& revision : list.revisions) {
+    for (const SliceData& data : revision.manifest.list_data_files()) {
+      (revision.is_local ? local_ids_ : peer_ids_).insert(data.id);
+    }
+  }
   has_revision_ = !list.revisions.empty();
   phase_times_.finish_phase(JobPhase::kPeers);
   return list;
 }
 
-Result<std::string> SliceBuilder::load_data(const StoredRevision& revision) {
-  const SliceData& data = revision.manifest.data;
-  if (revision.is_local) {
-    const auto path = context_.store->get_directory() / get_data_name(job_.slice_index, data);
-    Result<std::string> problem = open_file(path, O_RDONLY).and_then([&](const auto& file) {
-      return read_data_file(file, path, data, [](stamp_format::Bytes) { return Result<>{}; });
-    });
-    has_read_error_ = !problem;
-    return problem;
+Result<std::string> SliceBuilder::verify_local_file(const SliceData& data) {
+  // Reading a large file would cost more than the rest of a revision. The peer has verified its
+  // copy, and the revision only lists the file, so it has as many intact copies as before.
+  if (!verifies_all_files_ && data.size > kMaxAlwaysVerifiedSize && peer_ids_.contains(data.id)) {
+    has_unverified_file_ = true;
+    return "";
   }
-  CURLEW_ASSIGN_OR_RETURN(TemporaryData file, context_.store->create_temporary_data());
-  const auto append_bytes = [&file](stamp_format::Bytes bytes) { return file.append_bytes(bytes); };
-  CURLEW_ASSIGN_OR_RETURN(std::string problem,
-                          context_.peers->download_data(job_.slice_index, revision, append_bytes));
-  if (problem.empty()) {
-    temporary_data_.emplace(data.id, std::move(file));
+  const auto path = context_.store->get_directory() / get_data_name(job_.slice_index, data);
+  return open_file(path, O_RDONLY).and_then([&](const auto& file) {
+    return read_data_file(file, path, data, [](stamp_format::Bytes) { return Result<>{}; });
+  });
+}
+
+bool SliceBuilder::require_verification() {
+  verifies_all_files_ = true;
+  return std::exchange(has_unverified_file_, false);
+}
+
+Result<std::string> SliceBuilder::download_file(std::size_t merger_index, const SliceData& data) {
+  std::string problem;
+  CURLEW_ASSIGN_OR_RETURN(
+      auto file, context_.copier->copy_data(context_.peers->get_transport(merger_index),
+                                            *context_.store, job_.slice_index, data, problem));
+  if (file) {
+    temporary_data_.emplace(data.id, std::move(*file));
+  }
+  return problem;
+}
+
+Result<std::string> SliceBuilder::load_data(const StoredRevision& revision) {
+  Result<std::string> problem = "";
+  for (const SliceData& data : revision.manifest.list_data_files()) {
+    if (revision.is_local) {
+      problem = verify_local_file(data);
+      has_read_error_ = !problem;
+    } else if (!temporary_data_.contains(data.id) &&
+               (!local_ids_.contains(data.id) || verify_local_file(data) != "")) {
+      problem = download_file(revision.merger_index, data);
+    }
+    if (problem != "") {
+      // The next attempt must not take a damaged local file for a peer's revision.
+      verifies_all_files_ = verifies_all_files_ || revision.is_local;
+      break;
+    }
   }
   phase_times_.finish_phase(JobPhase::kPeers);
   return problem;
@@ -78,18 +151,20 @@ Result<> SliceBuilder::check_not_cancelled() const {
   return {};
 }
 
-Result<SliceReader> SliceBuilder::open_base(const SliceData& data) const {
-  const auto downloaded = temporary_data_.find(data.id);
-  const std::filesystem::path path =
-      downloaded != temporary_data_.end()
-          ? downloaded->second.get_path()
-          : context_.store->get_directory() / get_data_name(job_.slice_index, data);
-  CURLEW_ASSIGN_OR_RETURN(FileDescriptor descriptor, open_file(path, O_RDONLY));
-  return SliceReader::open_slice(path, data.size,
-                                 [file = std::make_shared<FileDescriptor>(std::move(descriptor)),
-                                  path](std::uint64_t offset, std::span<std::byte> bytes) {
-                                   return read_exactly(*file, offset, bytes, path);
-                                 });
+Result<std::vector<SliceReader>> SliceBuilder::open_layers(const SliceManifest& manifest) const {
+  std::vector<SliceReader> layers;
+  for (const SliceData& data : manifest.list_data_files()) {
+    const auto downloaded = temporary_data_.find(data.id);
+    const std::filesystem::path path =
+        downloaded != temporary_data_.end()
+            ? downloaded->second.get_path()
+            : context_.store->get_directory() / get_data_name(job_.slice_index, data);
+    CURLEW_ASSIGN_OR_RETURN(RangeReadFunction read_range, open_range_reader(path));
+    CURLEW_ASSIGN_OR_RETURN(SliceReader layer,
+                            SliceReader::open_slice(path, data.size, std::move(read_range)));
+    layers.push_back(std::move(layer));
+  }
+  return layers;
 }
 
 Result<std::optional<MergedData>> SliceBuilder::merge_revision(std::span<const MergeBase> bases,
@@ -119,58 +194,69 @@ Result<std::optional<MergedData>> SliceBuilder::merge_revision(std::span<const M
   if (request.inputs.empty() && bases.size() == 1) {
     return std::nullopt;
   }
+  std::vector<SliceReader> layers;
   std::deque<SliceReader> readers;
-  std::map<SourceFileKey, const std::string*> stored_names;
   for (const MergeBase& base : bases) {
-    CURLEW_ASSIGN_OR_RETURN(SliceReader reader, open_base(base.manifest->data));
-    PreviousRevision& previous = request.previous.emplace_back();
-    previous.reader = &readers.emplace_back(std::move(reader));
-    for (const SliceSource& file : previous.reader->get_directory().files) {
-      previous.includes_file.push_back(std::ranges::binary_search(base.files, identify_file(file)));
-      if (previous.includes_file.back()) {
-        stored_names.emplace(identify_file(file), &file.source);
-      }
+    CURLEW_ASSIGN_OR_RETURN(layers, open_layers(*base.manifest));
+    CURLEW_ASSIGN_OR_RETURN(SliceReader reader, combine_layers(clone_readers(layers)));
+    std::vector<bool> includes_file =
+        select_base_files(base, reader.get_directory(), request.inputs);
+    // A layer can only add events.
+    if (bases.size() > 1 || std::ranges::count(includes_file, false) != 0) {
+      request.previous.push_back(
+          {&readers.emplace_back(std::move(reader)), std::move(includes_file)});
+      layers.clear();
     }
   }
-  // A file that was renamed keeps the `source` column of its earlier events in the slice.
-  for (SliceInput& input : request.inputs) {
-    if (const auto name = stored_names.find(identify_file({input.source, input.header}));
-        name != stored_names.end()) {
-      input.source = *name->second;
-    }
-  }
-  CURLEW_ASSIGN_OR_RETURN(TemporaryData output, context_.store->create_temporary_data());
-  Result<SliceResult> result;
-  phase_times_.finish_phase(JobPhase::kFetch);
-  context_.merge_queue->run_merge(job_, request, [&] {
-    phase_times_.finish_phase(JobPhase::kQueue);
-    result = merge_slice(request, [&output](stamp_format::Bytes bytes) {
-      output.start_writeback();
-      return output.append_bytes(bytes);
+  std::deque<TemporaryData> outputs;
+  const auto create_output = [&]() -> Result<LayerOutput> {
+    CURLEW_ASSIGN_OR_RETURN(TemporaryData file, context_.store->create_temporary_data());
+    TemporaryData& data = outputs.emplace_back(std::move(file));
+    CURLEW_ASSIGN_OR_RETURN(RangeReadFunction read_range, open_range_reader(data.get_path()));
+    return LayerOutput{[this, &data](stamp_format::Bytes bytes) {
+                         data.start_writeback();
+                         context_.outputs->set_output(job_.slice_index, data.get_data());
+                         return data.append_bytes(bytes);
+                       },
+                       std::move(read_range)};
+  };
+  const auto run_merge = [this](SliceRequest& step, const std::function<void()>& merge) {
+    phase_times_.finish_phase(JobPhase::kMerge);
+    context_.merge_queue->run_merge(job_, step, [&] {
+      phase_times_.finish_phase(JobPhase::kQueue);
+      merge();
     });
-  });
+  };
+  phase_times_.finish_phase(JobPhase::kFetch);
+  const Result<LayerResult> layer =
+      add_layer(std::move(request), layers, {create_output, run_merge});
   phase_times_.finish_phase(JobPhase::kMerge);
-  CURLEW_RETURN_IF_ERROR(result);
+  CURLEW_RETURN_IF_ERROR(layer);
+  const SliceResult& result = layer->merge;
   bool has_progress = bases.size() != 1;
   for (std::size_t index = 0; index < input_blocks.size(); ++index) {
     NewBlocks& file_blocks = *input_blocks[index];
-    file_blocks.end_offset = result->inputs[index].end_offset;
-    if (!result->inputs[index].error.empty()) {
-      file_blocks.error = result->inputs[index].error;
+    file_blocks.end_offset = result.inputs[index].end_offset;
+    if (!result.inputs[index].error.empty()) {
+      file_blocks.error = result.inputs[index].error;
     }
     has_progress = has_progress || file_blocks.end_offset > file_blocks.ranges.front().begin_offset;
   }
   if (!has_progress) {
     return std::nullopt;
   }
-  MergedData merged{.data = output.get_data()};
-  merged.data.totals = result->directory.totals;
-  for (const SliceSource& file : result->directory.files) {
+  MergedData merged{.data = outputs.back().get_data()};
+  merged.data.totals = result.directory.totals;
+  if (layer->kept_count > 0) {
+    merged.lower_layers = bases.front().manifest->list_data_files();
+    merged.lower_layers.resize(layer->kept_count);
+  }
+  for (const SliceSource& file : result.directory.files) {
     if (file.event_count != 0) {
       merged.event_counts.emplace_back(identify_file(file), file.event_count);
     }
   }
-  temporary_data_.emplace(merged.data.id, std::move(output));
+  temporary_data_.emplace(merged.data.id, std::move(outputs.back()));
   return merged;
 }
 
@@ -179,9 +265,13 @@ Result<> SliceBuilder::store_revision(const SliceManifest& manifest) {
   if (job_.is_owner) {
     CURLEW_RETURN_IF_ERROR(context_.observations->save_observations());
   }
-  const auto data = temporary_data_.find(manifest.data.id);
-  Result<> result = context_.store->store_revision(
-      job_.slice_index, manifest, data != temporary_data_.end() ? &data->second : nullptr);
+  NewDataFiles new_files;
+  for (const SliceData& data : manifest.list_data_files()) {
+    if (const auto file = temporary_data_.find(data.id); file != temporary_data_.end()) {
+      new_files.emplace(data.id, &file->second);
+    }
+  }
+  Result<> result = context_.store->store_revision(job_.slice_index, manifest, new_files);
   phase_times_.finish_phase(JobPhase::kStore);
   return result;
 }

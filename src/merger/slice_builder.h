@@ -3,15 +3,17 @@
 #include <atomic>
 #include <functional>
 #include <map>
+#include <set>
 
 #include "merger/absent_files.h"
 #include "merger/merge_queue.h"
 #include "merger/merger_metrics.h"
 #include "merger/merger_set.h"
 #include "merger/observation_store.h"
+#include "merger/slice_copier.h"
 #include "merger/slice_store.h"
 #include "stamp_source/source_set.h"
-#include "stream/slice_reader.h"
+#include "stream/slice_merge.h"
 
 namespace curlew {
 
@@ -34,6 +36,8 @@ struct BuilderContext {
   std::function<void(std::span<const std::size_t>, std::span<const Result<SourceListing>>)>
       observe_listings;
   std::atomic<std::uint64_t>* progress_count = nullptr;  ///< For SliceRequest.
+  std::shared_ptr<SliceCopier> copier = std::make_shared<SliceCopier>();
+  std::shared_ptr<RunningOutputs> outputs = std::make_shared<RunningOutputs>();
 };
 
 /// Performs the I/O of one job.
@@ -41,9 +45,13 @@ class SliceBuilder final : public SliceIo {
  public:
   SliceBuilder(const BuilderContext& context, const SliceJob& job, PhaseTimes& phase_times)
       : context_(context), job_(job), phase_times_(phase_times) {}
+  SliceBuilder(const SliceBuilder&) = delete;
+  SliceBuilder& operator=(const SliceBuilder&) = delete;
+  ~SliceBuilder() override { context_.outputs->remove_output(job_.slice_index); }
 
   Result<RevisionList> fetch_revisions() override;
   Result<std::string> load_data(const StoredRevision& revision) override;
+  bool require_verification() override;
   std::vector<Result<SourceListing>> list_sources(
       std::span<const std::size_t> source_indexes) override;
   Result<std::optional<MergedData>> merge_revision(std::span<const MergeBase> bases,
@@ -56,13 +64,21 @@ class SliceBuilder final : public SliceIo {
  private:
   /// A shutdown fails all calls to the sources, which must not be stored as a sealed slice.
   [[nodiscard]] Result<> check_not_cancelled() const;
-  [[nodiscard]] Result<SliceReader> open_base(const SliceData& data) const;
+  /// These return why the file cannot be used, or an empty string.
+  [[nodiscard]] Result<std::string> verify_local_file(const SliceData& data);
+  [[nodiscard]] Result<std::string> download_file(std::size_t merger_index, const SliceData& data);
+  [[nodiscard]] Result<std::vector<SliceReader>> open_layers(const SliceManifest& manifest) const;
 
   const BuilderContext& context_;
   const SliceJob& job_;
   PhaseTimes& phase_times_;
   bool has_revision_ = false;
   bool has_read_error_ = false;
+  bool verifies_all_files_ = false;
+  bool has_unverified_file_ = false;
+  // The SliceData::id of the files that the local manifest lists, and that a peer's does.
+  std::set<std::uint64_t> local_ids_;
+  std::set<std::uint64_t> peer_ids_;
   /// Downloaded and merged data, by SliceData::id.
   std::map<std::uint64_t, TemporaryData> temporary_data_;
 };

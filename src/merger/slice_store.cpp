@@ -5,6 +5,7 @@
 #include <sys/file.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <random>
 
 #include "common/text.h"
@@ -185,13 +186,14 @@ Result<> SliceStore::write_status(const MergerStatus& status) const {
 Result<std::optional<SliceManifest>> SliceStore::read_with_data(
     std::int64_t slice_index, const std::filesystem::path& path) const {
   CURLEW_ASSIGN_OR_RETURN(auto manifest, read_stream_record<SliceManifest>(path));
-  if (std::error_code error;
-      manifest && file_size(directory_ / get_data_name(slice_index, manifest->data), error) !=
-                      manifest->data.size) {
-    if (error && error != std::errc::no_such_file_or_directory) {
-      return make_failure("cannot examine the data of {}: {}", path.string(), error.message());
+  for (const SliceData& data : manifest ? manifest->list_data_files() : std::vector<SliceData>{}) {
+    if (std::error_code error;
+        file_size(directory_ / get_data_name(slice_index, data), error) != data.size) {
+      if (error && error != std::errc::no_such_file_or_directory) {
+        return make_failure("cannot examine the data of {}: {}", path.string(), error.message());
+      }
+      return make_input_error("the data of {} is missing or truncated", path.string());
     }
-    return make_input_error("the data of {} is missing or truncated", path.string());
   }
   return manifest;
 }
@@ -213,13 +215,13 @@ Result<TemporaryData> SliceStore::create_temporary_data() const {
 }
 
 Result<> SliceStore::store_revision(std::int64_t slice_index, const SliceManifest& manifest,
-                                    const TemporaryData* data) const {
+                                    const NewDataFiles& new_files) const {
   const std::filesystem::path path = directory_ / get_manifest_name(slice_index);
   CURLEW_RETURN_IF_ERROR(create_subdirectory(path.parent_path()));
-  if (data != nullptr) {
+  for (const auto& [id, data] : new_files) {
     CURLEW_RETURN_IF_ERROR(sync_descriptor(data->get_descriptor(), data->get_path()));
     CURLEW_RETURN_IF_ERROR(
-        rename_path(data->get_path(), directory_ / get_data_name(slice_index, manifest.data)));
+        rename_path(data->get_path(), directory_ / get_data_name(slice_index, {.id = id})));
   }
   return publish_manifest(slice_index, manifest);
 }
@@ -259,21 +261,35 @@ Result<> SliceStore::publish_manifest(std::int64_t slice_index,
 
 void SliceStore::remove_included_data(std::int64_t slice_index, const SliceManifest& manifest,
                                       const std::optional<SliceManifest>& replaced) const {
-  const auto remove_if_included = [&](const std::optional<SliceManifest>& old) {
-    const bool is_included = old && manifest.includes_events(*old);
-    if (is_included && old->data.id != manifest.data.id) {
-      ::unlink((directory_ / get_data_name(slice_index, old->data)).c_str());
-    }
+  // Revisions share layers, so a file stays as long as any kept revision lists it.
+  std::vector<SliceData> kept_files = manifest.list_data_files();
+  std::vector<SliceData> included_files;
+  const auto classify_revision = [&](const SliceManifest& old) {
+    const bool is_included = manifest.includes_events(old);
+    std::ranges::copy(old.list_data_files(),
+                      std::back_inserter(is_included ? included_files : kept_files));
     return is_included;
   };
-  remove_if_included(replaced);
+  if (replaced) {
+    classify_revision(*replaced);
+  }
   const auto directory = get_damaged_directory(directory_ / get_manifest_name(slice_index));
+  std::vector<std::filesystem::path> included_manifests;
   std::error_code error;
   for (std::filesystem::directory_iterator entry(directory, error), end; !error && entry != end;
        entry.increment(error)) {
-    if (remove_if_included(read_stream_record<SliceManifest>(*entry).value_or(std::nullopt))) {
-      ::unlink(entry->path().c_str());
+    if (const auto old = read_stream_record<SliceManifest>(*entry).value_or(std::nullopt);
+        old && classify_revision(*old)) {
+      included_manifests.push_back(entry->path());
     }
+  }
+  for (const SliceData& data : included_files) {
+    if (std::ranges::count(kept_files, data.id, &SliceData::id) == 0) {
+      ::unlink((directory_ / get_data_name(slice_index, data)).c_str());
+    }
+  }
+  for (const std::filesystem::path& path : included_manifests) {
+    ::unlink(path.c_str());
   }
   ::rmdir(directory.c_str());
 }

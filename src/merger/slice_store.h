@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <optional>
 
 #include "merger/manifest.h"
@@ -53,6 +54,9 @@ class TemporaryData {
   std::uint64_t writeback_offset_ = 0;
 };
 
+/// By the SliceData::id that a manifest has for them.
+using NewDataFiles = std::map<std::uint64_t, const TemporaryData*>;
+
 /// This merger's output directory. Thread-safe, if one thread at a time uses each slice.
 class SliceStore {
  public:
@@ -65,15 +69,15 @@ class SliceStore {
   /// The status is not synced.
   [[nodiscard]] Result<> write_status(const MergerStatus& status) const;
 
-  /// Finishes an interrupted store_revision(). A damaged manifest, or one without its data, is an
+  /// Finishes an interrupted store_revision(). A damaged manifest, or one that lacks a file, is an
   /// input error.
   [[nodiscard]] Result<std::optional<SliceManifest>> read_manifest(std::int64_t slice_index) const;
 
   [[nodiscard]] Result<TemporaryData> create_temporary_data() const;
-  /// `data` is null if the manifest keeps the data of the local revision. Replaced data
-  /// stays on the disk until a revision includes its events.
+  /// `new_files` are those of the manifest that it does not keep from the local revision. Replaced
+  /// data stays on the disk until a revision includes its events.
   [[nodiscard]] Result<> store_revision(std::int64_t slice_index, const SliceManifest& manifest,
-                                        const TemporaryData* data) const;
+                                        const NewDataFiles& new_files) const;
 
   /// Removes each group of slices that lies wholly before `first_slice`.
   [[nodiscard]] Result<> remove_expired_slices(std::int64_t first_slice) const;

@@ -86,7 +86,11 @@ class SliceUpdate {
     }
     std::optional<MergedData> merged;
     if (needs_merge) {
-      CURLEW_ASSIGN_OR_RETURN(merged, io_.merge_revision(bases_, blocks_));
+      auto result = io_.merge_revision(bases_, blocks_);
+      if (!result && io_.require_verification()) {
+        return false;
+      }
+      CURLEW_ASSIGN_OR_RETURN(merged, std::move(result));
     }
     if (!check_replaced_files(merged.has_value())) {
       return false;

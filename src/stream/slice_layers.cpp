@@ -8,21 +8,6 @@
 namespace curlew {
 namespace {
 
-/// As StampMerger::list_source_orders() for the same files.
-std::vector<OverlapMarker::SourceOrder> list_file_orders(std::span<const SliceSource> files) {
-  using BootId = decltype(stamp_format::FileHeader::boot_id);
-  std::map<std::tuple<std::uint32_t, BootId, std::string_view>, std::uint32_t> clocks;
-  std::vector<OverlapMarker::SourceOrder> orders;
-  for (std::uint32_t index = 0; const SliceSource& file : files) {
-    const bool has_clock = file.clock_id != 0 && file.header.boot_id != BootId{};
-    const std::tuple key{file.clock_id, file.header.boot_id, file.header.get_host_name()};
-    orders.push_back({.clock_index = has_clock ? clocks.emplace(key, index).first->second : index,
-                      .has_ordered_overlaps = has_clock});
-    ++index;
-  }
-  return orders;
-}
-
 /// Extends `file` by its entry in a higher layer.
 void add_file_entry(SliceSource& file, const SliceSource& later) {
   file.clock_id = later.clock_id;
@@ -64,8 +49,10 @@ Result<CombinedLayers> combine_directories(std::span<const SliceReader> layers) 
                               first.to_ns, directory.from_ns, directory.to_ns);
     }
     add_layer_totals(combined.directory.totals, directory.totals);
+    std::ranges::copy(layer.get_segments(), std::back_inserter(combined.segments));
     entry_count += remaining_files.emplace_back(directory.files).size();
   }
+  std::ranges::stable_sort(combined.segments, {}, &slice_format::Segment::first_time_ns);
   combined.file_indices.resize(layers.size());
   std::vector<SliceSource>& files = combined.directory.files;
   files.reserve(entry_count);
@@ -258,6 +245,20 @@ class SegmentSelection {
 };
 
 }  // namespace
+
+std::vector<OverlapMarker::SourceOrder> list_file_orders(std::span<const SliceSource> files) {
+  using BootId = decltype(stamp_format::FileHeader::boot_id);
+  std::map<std::tuple<std::uint32_t, BootId, std::string_view>, std::uint32_t> clocks;
+  std::vector<OverlapMarker::SourceOrder> orders;
+  for (std::uint32_t index = 0; const SliceSource& file : files) {
+    const bool has_clock = file.clock_id != 0 && file.header.boot_id != BootId{};
+    const std::tuple key{file.clock_id, file.header.boot_id, file.header.get_host_name()};
+    orders.push_back({.clock_index = has_clock ? clocks.emplace(key, index).first->second : index,
+                      .has_ordered_overlaps = has_clock});
+    ++index;
+  }
+  return orders;
+}
 
 std::vector<SliceReader> clone_readers(std::span<const SliceReader> readers) {
   std::vector<SliceReader> clones;

@@ -51,7 +51,7 @@ struct OpenSliceFile : SliceReader::Metadata {
   /// Reads `size` bytes at `offset` into `bytes`.
   Result<> load_part(std::uint64_t offset, std::size_t size, std::uint32_t checksum,
                      std::string_view part, Bytes& bytes) const;
-  Result<> load_directory(std::uint64_t file_size);
+  Result<> load_directory();
   [[nodiscard]] tl::unexpected<Error> make_content_error(std::uint64_t offset,
                                                          std::string_view part) const {
     return make_input_error("{}: byte {}: the {} has invalid contents", name, offset, part);
@@ -72,7 +72,7 @@ Result<> OpenSliceFile::load_part(std::uint64_t offset, std::size_t size, std::u
   return {};
 }
 
-Result<> OpenSliceFile::load_directory(std::uint64_t file_size) {
+Result<> OpenSliceFile::load_directory() {
   slice_format::Header header;
   slice_format::Trailer trailer;
   if (file_size < sizeof header + sizeof trailer) {
@@ -234,7 +234,8 @@ Result<SliceReader> SliceReader::open_slice(std::string name, std::uint64_t file
   const auto file = std::make_shared<OpenSliceFile>();
   file->name = std::move(name);
   file->read_range = std::move(read_range);
-  CURLEW_RETURN_IF_ERROR(file->load_directory(file_size));
+  file->file_size = file_size;
+  CURLEW_RETURN_IF_ERROR(file->load_directory());
   return SliceReader(file, std::make_unique<SliceFileDecoder>(file));
 }
 

@@ -15,7 +15,8 @@ class SliceReader {
   /// What the clones of a reader share.
   struct Metadata {
     SliceDirectory directory;
-    std::vector<slice_format::Segment> segments;  ///< Empty for combined layers.
+    std::vector<slice_format::Segment> segments;  ///< Of all layers, by their first time.
+    std::uint64_t file_size = 0;                  ///< 0 unless it reads one whole file.
   };
 
   /// Implements the functions of SliceReader that have the same names.
@@ -40,11 +41,12 @@ class SliceReader {
   [[nodiscard]] SliceReader clone_reader() const { return {metadata_, decoder_->clone_decoder()}; }
 
   [[nodiscard]] const SliceDirectory& get_directory() const { return metadata_->directory; }
+  [[nodiscard]] std::uint64_t get_file_size() const { return metadata_->file_size; }
   [[nodiscard]] std::span<const slice_format::Segment> get_segments() const {
     return metadata_->segments;
   }
 
-  /// Makes read_batch() omit each segment whose element of `is_skipped` is true.
+  /// Makes the reader of one file omit each segment whose element of `is_skipped` is true.
   void skip_segments(std::vector<bool> is_skipped) {
     decoder_->is_segment_skipped = std::move(is_skipped);
   }

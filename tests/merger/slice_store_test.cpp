@@ -56,12 +56,15 @@ class SliceStoreTest : public testing::Test {
   SliceStoreTest() { EXPECT_TRUE(store_.write_settings(sample_settings)); }
 
   Result<SliceManifest> store_revision(std::uint64_t revision, std::int64_t slice = kSlice,
-                                       std::vector<MergedSource> sources = {}) {
+                                       std::vector<MergedSource> sources = {},
+                                       std::vector<SliceData> lower_layers = {}) {
     TemporaryData data = store_.create_temporary_data().value();
     EXPECT_TRUE(data.append_bytes(std::as_bytes(std::span("events"))));
-    const SliceManifest manifest{
-        .revision = revision, .data = data.get_data(), .sources = std::move(sources)};
-    CURLEW_RETURN_IF_ERROR(store_.store_revision(slice, manifest, &data));
+    const SliceManifest manifest{.revision = revision,
+                                 .data = data.get_data(),
+                                 .sources = std::move(sources),
+                                 .lower_layers = std::move(lower_layers)};
+    CURLEW_RETURN_IF_ERROR(store_.store_revision(slice, manifest, {{manifest.data.id, &data}}));
     return manifest;
   }
 
@@ -84,7 +87,7 @@ TEST_F(SliceStoreTest, SyncsTheDataTheManifestAndTheirNamesBeforeTheManifestIsVi
   EXPECT_FALSE(store_revision(2));
   SliceManifest same_data = manifest;
   same_data.revision = 2;
-  EXPECT_FALSE(store_.store_revision(kSlice, same_data, nullptr));
+  EXPECT_FALSE(store_.store_revision(kSlice, same_data, {}));
   EXPECT_EQ(read_stream_record<SliceManifest>(get_path(get_manifest_name(kSlice))).value(),
             manifest);
 }
@@ -124,6 +127,31 @@ TEST_F(SliceStoreTest, KeepsReplacedDataUntilARevisionIncludesItsEvents) {
                   std::filesystem::directory_iterator(get_path("slices/5")), {}),
               testing::UnorderedElementsAre(get_path(get_manifest_name(kSlice)),
                                             get_path(get_data_name(kSlice, whole.data))));
+}
+
+TEST_F(SliceStoreTest, KeepsALayerWhileAnyKeptRevisionListsIt) {
+  const auto has_file = [this](const SliceManifest& manifest) {
+    return exists(get_path(get_data_name(kSlice, manifest.data)));
+  };
+  const SliceManifest base = store_revision(1).value();
+  const SliceManifest layer = store_revision(2, kSlice, {}, {base.data}).value();
+  const SliceManifest united =
+      store_revision(3, kSlice, sample_manifest.sources, {base.data}).value();
+  EXPECT_EQ(store_.read_manifest(kSlice).value(), united);
+  EXPECT_TRUE(has_file(base) && !has_file(layer));
+  // These two lack the events of `united`.
+  ASSERT_TRUE(store_.store_revision(kSlice, base, {}));
+  ASSERT_TRUE(store_revision(4));
+  EXPECT_TRUE(has_file(base) && has_file(united));
+  ASSERT_TRUE(store_revision(5, kSlice, sample_manifest.sources));
+  EXPECT_FALSE(has_file(base) || has_file(united));
+}
+
+TEST_F(SliceStoreTest, ManifestWithoutALowerLayerIsDamaged) {
+  const SliceManifest base = store_revision(1).value();
+  ASSERT_TRUE(store_revision(2, kSlice, {}, {base.data}));
+  remove(get_path(get_data_name(kSlice, base.data)));
+  EXPECT_EQ(store_.read_manifest(kSlice).error().kind, ErrorKind::kBadInput);
 }
 
 TEST_F(SliceStoreTest, RemovesReplacedDataAndExpiredGroups) {
