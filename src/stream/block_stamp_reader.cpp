@@ -141,6 +141,21 @@ Result<std::optional<std::int64_t>> BlockStampReader::read_end_time_ns(FileEnd e
   return time_ns;
 }
 
+std::optional<std::int64_t> BlockStampReader::find_min_time_ns() const {
+  if (totals_.counter_event_count > 0 || get_options().salvages) {
+    return std::nullopt;
+  }
+  InputFile file = get_file().reopen_input();
+  BlockCursor cursor(file, header_, get_ranges());
+  while (const std::optional<LocatedBlock> block = cursor.peek_block().value_or(std::nullopt)) {
+    if (block->header.event_count > 0) {
+      return subtract_saturating(block->header.min_time_ns, totals_.max_disorder_ns);
+    }
+    cursor.advance_past(*block);
+  }
+  return std::nullopt;
+}
+
 Result<> BlockStampReader::seek_slice(std::uint64_t max_bound_ns) {
   if (has_unmeasured_events_) {
     return {};

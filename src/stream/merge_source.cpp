@@ -69,6 +69,13 @@ Result<> MergeSource::seek_slice(std::uint64_t max_bound_ns) {
   return check_end(reader_->seek_slice(max_bound_ns).map([] { return true; }));
 }
 
+void MergeSource::defer_reading() {
+  if (!has_reader_ended_) {
+    deferred_time_ns_ = reader_->find_min_time_ns();
+    lookahead_ns_ = reader_->get_declared_bound_ns();
+  }
+}
+
 Result<> MergeSource::read_events(EventBatch& batch, std::size_t byte_count) {
   SourceSummary& summary = reader_->get_summary();
   const std::size_t previous_count = batch.events.size();
@@ -288,6 +295,7 @@ Result<bool> MergeSource::read_buffered_events(std::size_t byte_count) {
 
 Result<> MergeSource::extend_buffer(std::size_t byte_count) {
   const std::size_t expected_count = settled_count_ + byte_count / kPackedEventCharge + 1;
+  deferred_time_ns_.reset();
   bool may_change_front = settled_count_ == 0;
   for (bool needs_more = packed_.get_count() < expected_count; needs_more && has_unread_input_;) {
     bool is_past_slice = false;

@@ -23,6 +23,14 @@ class MergeSource {
   /// As StampReader::seek_slice(). A defect ends the input.
   [[nodiscard]] Result<> seek_slice(std::uint64_t max_bound_ns);
 
+  /// Lets refill_sources() leave the input unread until the merge reaches its first time, if that
+  /// is known. Precedes any read.
+  void defer_reading();
+  /// Returns that time, until the first read.
+  [[nodiscard]] std::optional<std::int64_t> get_deferred_time_ns() const {
+    return deferred_time_ns_;
+  }
+
   /// Decodes about `byte_count` further bytes of events, and more until one is settled. A defect
   /// ends the input. Fails only if the scratch file does.
   [[nodiscard]] Result<> extend_buffer(std::size_t byte_count);
@@ -107,6 +115,7 @@ class MergeSource {
   std::int64_t merged_time_ns_ = TimeSlice::kMinNs;
   /// The sort key of the last event before the slice that has no time of its own.
   std::int64_t untimed_key_ns_ = TimeSlice::kMinNs;
+  std::optional<std::int64_t> deferred_time_ns_;
   std::uint64_t lookahead_ns_ = 0;
   bool has_unread_input_ = true;  ///< In the reader or in `spilled_runs_`.
   bool has_reader_ended_ = false;
@@ -116,8 +125,8 @@ class MergeSource {
   const MergeOptions& options_;
 };
 
-/// Refills `sources` in parallel, so that each has a settled event or has ended. They share about
-/// `byte_count` bytes in proportion to their recent event rates.
+/// Refills `sources` in parallel, so that each has a settled event, has ended, or is deferred to
+/// after the round. They share about `byte_count` bytes in proportion to their recent event rates.
 [[nodiscard]] Result<> refill_sources(std::span<MergeSource> sources, std::size_t byte_count);
 
 }  // namespace curlew

@@ -110,6 +110,8 @@ Result<StampMerger> StampMerger::open_files(std::span<const std::string> paths,
   if (options.slice != TimeSlice{}) {
     CURLEW_RETURN_IF_ERROR(seek_slices(sources, options));
   }
+  tbb::parallel_for(std::size_t{0}, sources.size(),
+                    [&](std::size_t index) { sources[index].defer_reading(); });
   return StampMerger(std::move(shared), std::move(sources), options);
 }
 
@@ -135,7 +137,8 @@ Result<std::int64_t> StampMerger::sample_time_ns() {
   CURLEW_RETURN_IF_ERROR(refill_sources(sources_, buffer_byte_count_));
   std::int64_t time_ns = TimeSlice::kMinNs;
   for (const MergeSource& source : sources_) {
-    time_ns = std::max(time_ns, source.get_reader().get_max_time_ns());
+    time_ns = std::max(
+        time_ns, source.get_deferred_time_ns().value_or(source.get_reader().get_max_time_ns()));
   }
   return time_ns;
 }

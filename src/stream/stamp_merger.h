@@ -37,8 +37,7 @@ class StampMerger {
   /// `options.max_bound` overlaps an event that was already returned as certain.
   [[nodiscard]] Result<std::optional<EventBatch>> read_batch();
 
-  /// Decodes the first events of each input, and returns the latest time among them. Precedes
-  /// read_batch().
+  /// Returns about the latest of the inputs' first times. Precedes read_batch().
   [[nodiscard]] Result<std::int64_t> sample_time_ns();
 
   /// Complete once read_batch() has returned std::nullopt.

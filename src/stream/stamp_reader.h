@@ -84,6 +84,10 @@ class StampReader {
   /// above `max_bound_ns`. Precedes any read.
   [[nodiscard]] virtual Result<> seek_slice(std::uint64_t /*max_bound_ns*/) { return {}; }
 
+  /// Returns a time that no event's sort key is below, if the format tells one without decoding.
+  /// Precedes any read.
+  [[nodiscard]] virtual std::optional<std::int64_t> find_min_time_ns() const { return {}; }
+
   /// Appends events until `batch` has `byte_count` bytes or a block ends, and returns false if the
   /// input ended first. On an error, `batch` has the events before the defect.
   [[nodiscard]] virtual Result<bool> read_events(EventBatch& batch, std::size_t byte_count) = 0;

@@ -54,6 +54,32 @@ TEST_F(StampSeriesTest, SliceSeeksPastEventsAndUnsynchronizedRuns) {
   }
 }
 
+// A decoded block of every file would make the memory grow with the length of a series.
+TEST_F(StampSeriesTest, DecodesOnlyFilesNearTheMergedTime) {
+  constexpr std::int64_t kFileCount = 400;
+  constexpr std::int64_t kFileEventCount = 500;
+  for (std::int64_t index = kFileCount; index-- > 0;) {
+    std::vector<stamp_format::RecordedEvent> events;
+    for (std::int64_t row = 0; row < kFileEventCount; ++row) {
+      const std::int64_t time_ns = (index * kFileEventCount + row) * 1000;
+      events.push_back({{time_ns, time_ns, time_ns}});
+    }
+    stamp_format::FileEncoder encoder({.writer_id = static_cast<std::uint64_t>(index)});
+    append_events(encoder, events, events.size());
+    encoder.append_block({}, stamp_format::BlockKind::kEndOfSeries);
+    paths.push_back(directory.write_file(std::to_string(index), take_text(encoder)));
+  }
+  StampMerger merger = StampMerger::open_files(paths, {.buffer_byte_count = 100'000}).value();
+  std::int64_t merged_count = 0;
+  while (const std::optional<EventBatch> batch = merger.read_batch().value()) {
+    for (const StampedEvent& event : batch->events) {
+      ASSERT_EQ(event.get_time_ns(), merged_count++ * 1000);
+    }
+    ASSERT_LT(merger.get_summary().event_count, merged_count + 100 * kFileEventCount);
+  }
+  EXPECT_EQ(merged_count, kFileCount * kFileEventCount);
+}
+
 TEST_F(StampSeriesTest, IndexSeeksPastLateEventsAfterAnUnsynchronizedStart) {
   std::vector<TestEvent> events(1);
   for (std::int64_t time_ns = 10; time_ns < 500'000; ++time_ns) {
