@@ -2,18 +2,18 @@
 
 #include <algorithm>
 #include <cstring>
+#include <deque>
+#include <numeric>
 #include <ranges>
 
 #include "common/checksum.h"
+#include "merger/slice_listing.h"
 
 namespace curlew {
 namespace {
 
-/// The most that one file gets in a batch, so that one source's backlog cannot crowd out the
-/// others.
-constexpr std::uint64_t kMaxFileBatchSize = 16 << 20;
-/// The transfers of all jobs share the merger's network and threads.
-constexpr Duration kTimeoutPerByte{10};
+/// No reader waits for a background job, so it accepts 200 KB a second.
+constexpr int kBackgroundWorkFactor = 100;
 
 stamp_format::DecodeStatus check_block(stamp_format::Bytes bytes,
                                        const stamp_format::FileHeader& file, std::uint64_t offset,
@@ -52,70 +52,129 @@ std::string explain_absence(const ListedFile& listed, const Result<stamp_format:
                                                                       : "";
 }
 
-bool is_unfinished(const NewBlocks& blocks) {
-  return blocks.error.empty() && blocks.end_offset < blocks.ranges.back().end_offset;
+std::uint64_t add_saturating(std::uint64_t left, std::uint64_t right) {
+  return left + std::min(right, ~left);
+}
+
+std::uint64_t get_remaining_size(const NewBlocks& blocks) {
+  std::uint64_t size = 0;
+  for (const ListedRange& range : blocks.ranges) {
+    size += range.end_offset - std::clamp(blocks.end_offset, range.begin_offset, range.end_offset);
+  }
+  return blocks.error.empty() ? size : 0;
 }
 
 }  // namespace
 
-std::deque<BlockBuffer::PieceRequest> BlockBuffer::select_batch(
-    std::span<const NewBlocks> blocks) const {
-  std::deque<PieceRequest> batch;
-  std::uint64_t free_size = std::max(max_memory_size_, stamp_format::kMaxBlockSize);
+std::vector<BlockBuffer::PieceRequest> BlockBuffer::select_batch(std::span<const NewBlocks> blocks,
+                                                                 std::uint64_t max_size) {
+  // The smallest files go first, so that one source's backlog cannot crowd out the others.
+  std::vector<std::pair<std::uint64_t, std::size_t>> order;
   for (std::size_t index = 0; index < blocks.size(); ++index) {
-    std::uint64_t quota = std::min(free_size, kMaxFileBatchSize);
+    if (const std::uint64_t size = get_remaining_size(blocks[index]); size != 0) {
+      order.emplace_back(size, index);
+    }
+  }
+  std::ranges::sort(order);
+  std::vector<PieceRequest> batch;
+  batch.reserve(order.size());
+  std::uint64_t free_size = std::max(max_size, stamp_format::kMaxBlockSize);
+  for (const auto& [remaining_size, index] : order) {
     for (const ListedRange& range : blocks[index].ranges) {
       const std::uint64_t offset = std::max(range.begin_offset, blocks[index].end_offset);
-      if (!is_unfinished(blocks[index]) || offset >= range.end_offset) {
+      if (offset >= range.end_offset) {
         continue;
       }
-      const bool is_cut = range.end_offset - offset > quota;
-      if (is_cut && quota < stamp_format::kMaxBlockSize) {
-        break;
+      if (range.end_offset - offset > free_size) {
+        if (free_size >= stamp_format::kMaxBlockSize) {
+          batch.push_back({index, {range.file, offset, offset + free_size}, true});
+        }
+        return batch;
       }
-      const std::uint64_t size = std::min(range.end_offset - offset, quota);
-      batch.push_back({index, {range.file, offset, offset + size}, is_cut});
-      quota -= size;
-      free_size -= size;
-      if (is_cut) {
-        break;
-      }
+      batch.push_back({index, {range.file, offset, range.end_offset}});
+      free_size -= range.end_offset - offset;
     }
   }
   return batch;
 }
 
+BlockBuffer::CheckedBlocks BlockBuffer::check_blocks(const ListedRange& range,
+                                                     stamp_format::Bytes bytes) {
+  CheckedBlocks checked;
+  while (checked.size < bytes.size()) {
+    stamp_format::BlockHeader header;
+    checked.status = check_block(bytes.subspan(checked.size), range.file.header,
+                                 range.begin_offset + checked.size, header);
+    if (checked.status != stamp_format::DecodeStatus::kOk) {
+      break;
+    }
+    checked.last_header = header;
+    checked.size += header.get_block_size();
+  }
+  return checked;
+}
+
 Result<> BlockBuffer::fetch_blocks(std::span<NewBlocks> blocks) {
   files_.resize(blocks.size());
-  for (auto batch = select_batch(blocks); !batch.empty(); batch = select_batch(blocks)) {
-    std::vector<RangeRequest> requests;
-    std::uint64_t byte_count = 0;
-    for (const PieceRequest& request : batch) {
-      requests.push_back({blocks[request.file_index].source_index, &request.range});
-      byte_count += request.range.get_size();
+  const std::uint64_t total_size = std::transform_reduce(
+      blocks.begin(), blocks.end(), std::uint64_t{0}, add_saturating, get_remaining_size);
+  if (total_size == 0) {
+    return {};
+  }
+  RangeMemoryBudget& budget = context_.source_set->get_memory_budget();
+  reservation_ = job_.kind == JobKind::kNew
+                     ? budget.reserve_for_new_slice(total_size, job_.slice_index)
+                     : budget.reserve_for_background(total_size);
+  const std::size_t spill_batch_size = *reservation_ < total_size ? *reservation_ / 4 : 0;
+  for (auto batch = select_batch(blocks, *reservation_ - spill_batch_size); !batch.empty();
+       batch = select_batch(blocks, spill_batch_size)) {
+    CURLEW_RETURN_IF_ERROR(fetch_batch(batch, blocks));
+  }
+  return {};
+}
+
+Result<> BlockBuffer::fetch_batch(std::span<const PieceRequest> batch,
+                                  std::span<NewBlocks> blocks) {
+  std::vector<RangeRequest> requests;
+  requests.reserve(batch.size());
+  for (const PieceRequest& request : batch) {
+    requests.push_back({blocks[request.file_index].source_index, &request.range});
+  }
+  WaitPolicy policy = get_wait_policy(job_);
+  policy.work_factor = policy.is_for_new_slice ? 1 : kBackgroundWorkFactor;
+  std::vector<CheckedBlocks> checks(batch.size());
+  FetchedRanges fetched = context_.source_set->fetch_ranges(
+      requests, SIZE_MAX, std::chrono::steady_clock::now() + context_.source_timeout, policy,
+      [&](std::size_t index, stamp_format::Bytes bytes) {
+        checks[index] = check_blocks(batch[index].range, bytes);
+      });
+  for (std::size_t index = 0; index < batch.size(); ++index) {
+    const PieceRequest& request = batch[index];
+    NewBlocks& file_blocks = blocks[request.file_index];
+    if (!file_blocks.error.empty()) {
+      continue;
     }
-    const auto deadline = std::chrono::steady_clock::now() + timeout_ +
-                          (pending_size_ += byte_count) * kTimeoutPerByte;
-    FetchedRanges fetched = sources_.fetch_ranges(requests, byte_count, deadline, max_extension_);
-    pending_size_ -= byte_count;
-    const bool has_timed_out = std::chrono::steady_clock::now() >= deadline;
-    // The first batch stays in memory, so two are in memory at most.
-    const bool stays_in_memory = storage_ == nullptr;
-    for (std::size_t index = 0; index < batch.size(); ++index) {
-      NewBlocks& file_blocks = blocks[batch[index].file_index];
-      if (!file_blocks.error.empty()) {
-        continue;
-      }
-      if (const auto& bytes = fetched.results[index]) {
-        CURLEW_RETURN_IF_ERROR(add_piece(batch[index], *bytes, stays_in_memory, file_blocks));
-      } else {
-        file_blocks.error = bytes.error().message;
-        file_blocks.has_timed_out = has_timed_out && bytes.error().kind == ErrorKind::kFailure;
-      }
+    const auto& result = fetched.results[index];
+    const CheckedBlocks checked =
+        result ? checks[index] : check_blocks(request.range, fetched.prefixes[index]);
+    const std::uint64_t end_offset = request.range.begin_offset + checked.size;
+    if (checked.size != 0) {
+      CURLEW_RETURN_IF_ERROR(add_piece(request, fetched.prefixes[index].first(checked.size)));
+      files_[request.file_index].last_header = checked.last_header;
+      file_blocks.end_offset = end_offset;
     }
-    if (stays_in_memory) {
-      storage_ = std::move(fetched.storage);
+    const bool is_cut_block =
+        checked.status == stamp_format::DecodeStatus::kTruncated && (request.is_cut || !result);
+    if (checked.status != stamp_format::DecodeStatus::kOk && !is_cut_block) {
+      file_blocks.error = fmt::format("{}: the block at offset {} {}", request.range.file.name,
+                                      end_offset, describe_status(checked.status));
+    } else if (!result) {
+      file_blocks.error = result.error().message;
+      file_blocks.has_timed_out = fetched.has_timed_out[index];
     }
+  }
+  if (!storage_) {
+    storage_ = std::move(fetched.storage);
   }
   return {};
 }
@@ -135,9 +194,12 @@ void BlockBuffer::detect_gone_files(std::span<NewBlocks> blocks, const StreamInt
   if (source_indexes.empty()) {
     return;
   }
-  const auto get_deadline = [this] { return std::chrono::steady_clock::now() + timeout_; };
-  const std::vector<Result<SourceListing>> listings =
-      sources_.list_sources(source_indexes, interval, Duration{}, get_deadline(), max_extension_);
+  const auto get_deadline = [this] {
+    return std::chrono::steady_clock::now() + context_.source_timeout;
+  };
+  SourceSet& sources = *context_.source_set;
+  const std::vector<Result<SourceListing>> listings = sources.list_sources(
+      source_indexes, interval, Duration{}, get_deadline(), get_wait_policy(job_));
   std::vector<std::pair<NewBlocks*, const SourceListing*>> failed_files;
   std::deque<ListedRange> probes;  // The header and the last byte of each.
   std::vector<RangeRequest> requests;
@@ -153,8 +215,9 @@ void BlockBuffer::detect_gone_files(std::span<NewBlocks> blocks, const StreamInt
       }
     }
   }
-  const FetchedRanges fetched = sources_.fetch_ranges(
-      requests, requests.size() * sizeof(stamp_format::FileHeader), get_deadline(), max_extension_);
+  const FetchedRanges fetched =
+      sources.fetch_ranges(requests, requests.size() * sizeof(stamp_format::FileHeader),
+                           get_deadline(), get_wait_policy(job_));
   for (std::size_t index = 0; index < failed_files.size(); ++index) {
     const auto [file, listing] = failed_files[index];
     const ListedFile& listed = probes[2 * index].file;
@@ -168,40 +231,18 @@ void BlockBuffer::detect_gone_files(std::span<NewBlocks> blocks, const StreamInt
   }
 }
 
-Result<> BlockBuffer::add_piece(const PieceRequest& request, std::span<const std::byte> bytes,
-                                bool stays_in_memory, NewBlocks& blocks) {
-  File& file = files_[request.file_index];
-  const ListedRange& range = request.range;
-  std::size_t size = 0;
-  while (size < bytes.size()) {
-    stamp_format::BlockHeader header;
-    const auto status =
-        check_block(bytes.subspan(size), range.file.header, range.begin_offset + size, header);
-    if (status != stamp_format::DecodeStatus::kOk) {
-      if (status != stamp_format::DecodeStatus::kTruncated || !request.is_cut) {
-        blocks.error = fmt::format("{}: the block at offset {} {}", range.file.name,
-                                   range.begin_offset + size, describe_status(status));
-      }
-      break;
-    }
-    file.last_header = header;
-    size += header.get_block_size();
-  }
-  if (size == 0) {
-    return {};
-  }
-  Piece piece{range.begin_offset, range.begin_offset + size, bytes.data()};
-  if (!stays_in_memory) {
+Result<> BlockBuffer::add_piece(const PieceRequest& request, stamp_format::Bytes bytes) {
+  Piece piece{request.range.begin_offset, request.range.begin_offset + bytes.size(), bytes.data()};
+  if (storage_) {
     if (!spill_file_) {
-      CURLEW_ASSIGN_OR_RETURN(TemporaryData created, store_.create_temporary_data());
+      CURLEW_ASSIGN_OR_RETURN(TemporaryData created, context_.store->create_temporary_data());
       spill_file_.emplace(std::move(created));
     }
     piece.bytes = nullptr;
     piece.spill_offset = spill_file_->get_data().size;
-    CURLEW_RETURN_IF_ERROR(spill_file_->append_bytes(bytes.first(size)));
+    CURLEW_RETURN_IF_ERROR(spill_file_->append_bytes(bytes));
   }
-  file.pieces.push_back(piece);
-  blocks.end_offset = piece.end_offset;
+  files_[request.file_index].pieces.push_back(piece);
   return {};
 }
 
@@ -209,6 +250,8 @@ void BlockBuffer::describe_input(std::size_t index, SliceInput& input) const {
   const File& file = files_[index];
   for (const Piece& piece : file.pieces) {
     input.ranges.push_back({piece.begin_offset, piece.end_offset});
+    input.range_bytes.emplace_back(
+        piece.bytes, piece.bytes != nullptr ? piece.end_offset - piece.begin_offset : 0);
   }
   input.last_header = file.last_header;
   input.read_range = [this, &file](std::uint64_t offset, std::span<std::byte> bytes) {

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <atomic>
-#include <deque>
 #include <optional>
 #include <vector>
 
@@ -14,27 +12,15 @@
 
 namespace curlew {
 
-/// Holds the new blocks of one revision: in memory up to a limit, and beyond it in a temporary
-/// file. It keeps only whole blocks with valid checksums, and none after a file's first failure.
+/// Holds the new blocks of one revision: in the memory that it reserves from the RangeMemoryBudget,
+/// and beyond it in a temporary file. It keeps only whole blocks with valid checksums, and none
+/// after a file's first failure.
 class BlockBuffer {
  public:
-  /// `pending_size` counts the bytes that all buffers are retrieving. `max_extension` is as in
-  /// SourceSet.
-  BlockBuffer(SourceSet& sources, std::atomic<std::uint64_t>& pending_size, const SliceStore& store,
-              std::size_t max_memory_size, Duration timeout, Duration max_extension)
-      : sources_(sources),
-        pending_size_(pending_size),
-        store_(store),
-        max_memory_size_(max_memory_size),
-        timeout_(timeout),
-        max_extension_(max_extension) {}
+  BlockBuffer(const BuilderContext& context, const SliceJob& job) : context_(context), job_(job) {}
 
-  BlockBuffer(const BuilderContext& context, const SliceJob& job)
-      : BlockBuffer(*context.source_set, *context.pending_fetch_size, *context.store,
-                    context.max_job_memory_size / 3, context.source_timeout,
-                    Duration{job.max_extension_ns}) {}
-
-  /// Sets the results in `blocks`. Call it once. Fails only if the temporary file does.
+  /// Sets the results in `blocks`. Call it once. A new slice may wait for the memory of others.
+  /// Fails only if the temporary file does.
   [[nodiscard]] Result<> fetch_blocks(std::span<NewBlocks> blocks);
 
   /// Sets `is_absent` for the failed `blocks` whose name, after a new listing of `interval`, has no
@@ -42,7 +28,8 @@ class BlockBuffer {
   void detect_gone_files(std::span<NewBlocks> blocks, const StreamInterval& interval,
                          AbsentFiles& absent_files);
 
-  /// Sets the ranges, the last header and the read function for element `index` of `blocks`.
+  /// Sets the ranges, their bytes, the last header and the read function for element `index` of
+  /// `blocks`.
   void describe_input(std::size_t index, SliceInput& input) const;
 
  private:
@@ -58,27 +45,35 @@ class BlockBuffer {
     stamp_format::BlockHeader last_header;
   };
 
-  /// A part of a listed range.
+  /// A listed range, or a part of one.
   struct PieceRequest {
     std::size_t file_index = 0;
     ListedRange range;
     bool is_cut = false;  ///< It may end within a block.
   };
 
-  [[nodiscard]] std::deque<PieceRequest> select_batch(std::span<const NewBlocks> blocks) const;
-  [[nodiscard]] Result<> add_piece(const PieceRequest& request, std::span<const std::byte> bytes,
-                                   bool stays_in_memory, NewBlocks& blocks);
+  /// The valid blocks at the start of a piece.
+  struct CheckedBlocks {
+    std::size_t size = 0;
+    stamp_format::BlockHeader last_header;
+    stamp_format::DecodeStatus status = stamp_format::DecodeStatus::kOk;  ///< Of the next block.
+  };
+
+  [[nodiscard]] static std::vector<PieceRequest> select_batch(std::span<const NewBlocks> blocks,
+                                                              std::uint64_t max_size);
+  [[nodiscard]] static CheckedBlocks check_blocks(const ListedRange& range,
+                                                  stamp_format::Bytes bytes);
+  [[nodiscard]] Result<> fetch_batch(std::span<const PieceRequest> batch,
+                                     std::span<NewBlocks> blocks);
+  [[nodiscard]] Result<> add_piece(const PieceRequest& request, stamp_format::Bytes bytes);
   [[nodiscard]] Result<> read_range(const File& file, std::uint64_t offset,
                                     std::span<std::byte> bytes) const;
 
-  SourceSet& sources_;
-  std::atomic<std::uint64_t>& pending_size_;
-  const SliceStore& store_;
-  std::size_t max_memory_size_;
-  Duration timeout_;
-  Duration max_extension_;
+  const BuilderContext& context_;
+  const SliceJob& job_;
+  RangeMemoryBudget::Reservation reservation_;
   std::vector<File> files_;
-  std::shared_ptr<void> storage_;
+  std::shared_ptr<void> storage_;  ///< Of the first batch. The later ones go to `spill_file_`.
   std::optional<TemporaryData> spill_file_;
 };
 

@@ -33,7 +33,7 @@ std::vector<Result<SourceListing>> list_slice_sources(const BuilderContext& cont
   const auto list_now = [&](std::span<const std::size_t> indexes) {
     auto listings = sources.list_sources(
         indexes, job.interval, has_revision ? Duration{} : kMaxCachedListingAge,
-        std::chrono::steady_clock::now() + context.source_timeout, Duration{job.max_extension_ns});
+        std::chrono::steady_clock::now() + context.source_timeout, get_wait_policy(job));
     context.observe_listings(indexes, listings);
     return listings;
   };

@@ -1,6 +1,7 @@
 #include "stamp_source/call_deadline.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace curlew {
 
@@ -26,10 +27,16 @@ void CallDeadline::record_answer(std::chrono::nanoseconds latency,
   }
 }
 
-bool CallDeadline::check_expired(SteadyTime now, ExtensionBudget& budget) const {
-  const auto waiting_time = now - last_start_time_ - kMaxLatencyRatio * median_latency_;
-  return waiting_time >= timeout_ &&
-         (waiting_time - timeout_ >= max_extension_ || !budget.pay_for_wait(now));
+bool CallDeadline::check_expired(SteadyTime now, ExtensionBudget& budget) {
+  progress_time_ += std::min(std::exchange(new_work_, {}), now - progress_time_);
+  const auto median_allowance = kMaxLatencyRatio * median_latency_;
+  const auto free_allowance =
+      policy_.is_for_new_slice ? std::chrono::nanoseconds{0} : median_allowance;
+  if (now - progress_time_ - free_allowance < timeout_) {
+    return false;
+  }
+  return now - progress_time_ - timeout_ - median_allowance >= policy_.max_extension ||
+         !budget.pay_for_wait(now);
 }
 
 }  // namespace curlew

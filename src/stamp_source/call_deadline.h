@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <chrono>
 #include <mutex>
 
@@ -7,12 +8,32 @@
 
 // Decides how long one call waits for many sources, without I/O.
 //
-// Invariant: a source times out only if it is much slower than most sources of the call, or if all
-// are silent. So load on the merger or on the network, which slows all sources, causes no timeout.
+// Invariant: a call's timeout runs only while its unfinished sources deliver little. A source then
+// times out if it is much slower than most sources of the call, or if all are silent. So load that
+// slows all sources causes no timeout, until new slices have used up the ExtensionBudget.
 
 namespace curlew {
 
 inline constexpr std::chrono::milliseconds kDeadlinePollInterval{25};
+
+/// Measures one source's requests, of all calls, in the time for which they stop a timeout.
+struct SourceWork {
+  /// A timeout stands still while 1,000 answers or 20 MB arrive in a second.
+  static constexpr std::int64_t kRequestNs = 1'000'000;
+  static constexpr std::int64_t kByteNs = 50;
+
+  std::atomic<std::int64_t> requested_ns = 0;
+  std::atomic<std::int64_t> finished_ns = 0;
+};
+
+struct WaitPolicy {
+  /// By how much the call may wait beyond its deadline, from the ExtensionBudget.
+  std::chrono::nanoseconds max_extension{};
+  /// The ExtensionBudget also limits the wait that a slow median source allows.
+  bool is_for_new_slice = false;
+  /// Multiplies SourceWork, so that the call accepts slower transfers.
+  int work_factor = 1;
+};
 
 /// Limits the time in which any call waits beyond its deadline, so that a source that is always
 /// slow cannot keep a merger from catching up. Thread-safe.
@@ -38,21 +59,24 @@ class CallDeadline {
   static constexpr int kMaxLatencyRatio = 3;
 
   /// The timeout is the time from `now` to `deadline`.
-  CallDeadline(SteadyTime now, SteadyTime deadline, std::chrono::nanoseconds max_extension)
-      : timeout_(deadline - now), max_extension_(max_extension), last_start_time_(now) {}
+  CallDeadline(SteadyTime now, SteadyTime deadline, const WaitPolicy& policy)
+      : timeout_(deadline - now), policy_(policy), progress_time_(now) {}
 
   /// The timeout counts from the last request's start, and so excludes the merger's own queue.
-  void record_start(SteadyTime now) { last_start_time_ = now; }
+  void record_start(SteadyTime now) { progress_time_ = now; }
+  /// The unfinished sources have done `work`. It cannot be saved for a later silence.
+  void record_progress(std::chrono::nanoseconds work) { new_work_ += work * policy_.work_factor; }
   /// A source has answered its last request after `latency`.
   void record_answer(std::chrono::nanoseconds latency, std::size_t unfinished_source_count);
 
   /// Call it every kDeadlinePollInterval.
-  [[nodiscard]] bool check_expired(SteadyTime now, ExtensionBudget& budget) const;
+  [[nodiscard]] bool check_expired(SteadyTime now, ExtensionBudget& budget);
 
  private:
   std::chrono::nanoseconds timeout_;
-  std::chrono::nanoseconds max_extension_;
-  SteadyTime last_start_time_;
+  WaitPolicy policy_;
+  SteadyTime progress_time_;  ///< The timeout counts from it.
+  std::chrono::nanoseconds new_work_{0};
   std::size_t answer_count_ = 0;
   /// The highest latency among the half of the sources that answer first.
   std::chrono::nanoseconds median_latency_{0};

@@ -37,6 +37,7 @@ struct SourceClient::RangeCall {
   StampFileId id;
   std::vector<std::string> names;
   std::size_t attempt_count = 0;
+  SourceReader reader;
   SourceRead read;
   Callback<void> callback;
 };
@@ -167,24 +168,25 @@ void SourceClient::cache_snapshot(std::shared_ptr<const Snapshot> snapshot,
   snapshot_watermark_ns_ = watermark_ns;
 }
 
-void SourceClient::fetch_range(const ListedRange& range, std::span<std::byte> destination,
+void SourceClient::fetch_range(const ListedFile& file, std::uint64_t offset,
+                               std::span<std::byte> destination, SourceReader reader,
                                const AbandonmentCheck& is_abandoned, Callback<void> callback) {
-  const StampFileId id = range.file.get_id();
+  const StampFileId id = file.get_id();
   std::unique_lock lock(mutex_);
   const bool is_recent = std::ranges::find(renamed_files_, id) == renamed_files_.end();
   lock.unlock();
-  read_range(std::make_shared<RangeCall>(
-      RangeCall{.id = id,
-                .names = list_possible_names(range.file.name, is_recent),
-                .read = {.offset = range.begin_offset,
-                         .destination = destination,
-                         .is_abandoned = is_abandoned},
-                .callback = std::move(callback)}));
+  read_range(std::make_shared<RangeCall>(RangeCall{
+      .id = id,
+      .names = list_possible_names(file.name, is_recent),
+      .reader = std::move(reader),
+      .read = {.offset = offset, .destination = destination, .is_abandoned = is_abandoned},
+      .callback = std::move(callback)}));
 }
 
 void SourceClient::read_range(const std::shared_ptr<RangeCall>& call) {
   call->read.name = call->names[call->attempt_count++];
-  reader_(call->read, [this, call](const Result<std::optional<std::string>>& result) {
+  const SourceReader& reader = call->reader ? call->reader : reader_;
+  reader(call->read, [this, call](const Result<std::optional<std::string>>& result) {
     if (!result) {
       call->callback(tl::unexpected(Error{
           result.error().kind, fmt::format("{}: {}", call->read.name, result.error().message)}));

@@ -28,9 +28,10 @@ class SourceClient {
 
   void list_interval(const StreamInterval& interval, std::chrono::nanoseconds max_age,
                      const AbandonmentCheck& is_abandoned, Callback<SourceListing> callback);
-  /// `destination` has the range's size.
-  void fetch_range(const ListedRange& range, std::span<std::byte> destination,
-                   const AbandonmentCheck& is_abandoned, Callback<void> callback);
+  /// Fills `destination` from `offset`. A `reader` that is not empty replaces the source's own.
+  void fetch_range(const ListedFile& file, std::uint64_t offset, std::span<std::byte> destination,
+                   SourceReader reader, const AbandonmentCheck& is_abandoned,
+                   Callback<void> callback);
 
   /// Makes check_availability() fail until the source answers a probe.
   void record_timeout();

@@ -1,15 +1,14 @@
 #include "stamp_source/source_set.h"
 
-#include <sys/mman.h>
 #include <sys/resource.h>
 
 #include <algorithm>
 #include <deque>
 #include <map>
-#include <unordered_map>
 
-#include "stamp_source/call_deadline.h"
+#include "stamp_source/source_call.h"
 #include "stamp_source/source_client.h"
+#include "stamp_source/source_pieces.h"
 
 namespace curlew {
 namespace {
@@ -31,80 +30,17 @@ bool is_url_location(const std::string& location) {
   return location.find("://") != std::string::npos;
 }
 
-/// The results of one call. Reads that outlast its deadline keep it alive.
-template <typename Value>
-class PendingResults {
- public:
-  PendingResults(std::span<const std::size_t> source_indexes, const CallDeadline& deadline)
-      : source_indexes_(source_indexes),
-        results_(source_indexes.size()),
-        unstarted_count_(source_indexes.size()),
-        deadline_(deadline) {
-    for (const std::size_t source_index : source_indexes) {
-      ++remaining_counts_[source_index];
-    }
-  }
-
-  [[nodiscard]] bool is_abandoned() const { return is_abandoned_; }
-
-  /// The call does not return before this, so an item's start may use the caller's arguments.
-  void count_started_item() {
-    const std::scoped_lock lock(mutex_);
-    deadline_.record_start(steady_clock::now());
-    --unstarted_count_;
-    notify_if_done();
-  }
-
-  void set_result(std::size_t index, SteadyTime start_time, Result<Value> result) {
-    const std::scoped_lock lock(mutex_);
-    if (is_abandoned_) {
-      return;
-    }
-    if (--remaining_counts_[source_indexes_[index]] == 0) {
-      remaining_counts_.erase(source_indexes_[index]);
-      if (result) {
-        deadline_.record_answer(steady_clock::now() - start_time, remaining_counts_.size());
-      }
-    }
-    results_[index] = std::move(result);
-    notify_if_done();
-  }
-
-  /// Returns std::nullopt for the results that are missing at the deadline.
-  std::vector<std::optional<Result<Value>>> take_results(DirectoryReaderPool& pool,
-                                                         ExtensionBudget& budget,
-                                                         const std::atomic<bool>& is_cancelled) {
-    std::unique_lock lock(mutex_);
-    while (unstarted_count_ > 0 || (!remaining_counts_.empty() && !is_cancelled &&
-                                    !deadline_.check_expired(steady_clock::now(), budget))) {
-      condition_.wait_for(lock, kDeadlinePollInterval);
-      pool.replace_stalled_thread();
-    }
-    is_abandoned_ = true;
-    return std::exchange(results_, {});
-  }
-
- private:
-  void notify_if_done() {
-    if (remaining_counts_.empty() && unstarted_count_ == 0) {
-      condition_.notify_one();
-    }
-  }
-
-  std::mutex mutex_;
-  std::condition_variable condition_;
-  std::span<const std::size_t> source_indexes_;  ///< Valid until take_results() returns.
-  std::vector<std::optional<Result<Value>>> results_;
-  std::unordered_map<std::size_t, std::size_t> remaining_counts_;  ///< Of items, by source.
-  std::size_t unstarted_count_;
-  CallDeadline deadline_;
-  std::atomic<bool> is_abandoned_ = false;
-};
-
 /// Returns the sources whose ranges must fail, so that the others fit in `max_size`.
 std::map<std::size_t, std::uint64_t> find_oversized_sources(std::span<const RangeRequest> requests,
                                                             std::size_t max_size) {
   std::map<std::size_t, std::uint64_t> sizes;
+  std::uint64_t total_size = 0;
+  for (const RangeRequest& request : requests) {
+    total_size += std::min(request.range->get_size(), ~total_size);
+  }
+  if (total_size <= max_size) {
+    return sizes;
+  }
   for (const RangeRequest& request : requests) {
     std::uint64_t& size = sizes[request.source_index];
     size += std::min(request.range->get_size(), ~size);
@@ -124,49 +60,37 @@ std::map<std::size_t, std::uint64_t> find_oversized_sources(std::span<const Rang
   return sizes;
 }
 
-/// Applies `advice` to the whole huge pages within `size` bytes from `address`.
-void advise_storage(void* address, std::size_t size, int advice) {
-  constexpr std::size_t kHugePageSize = std::size_t{2} << 20;
-  if (std::align(kHugePageSize, kHugePageSize, address, size) != nullptr) {
-    ::madvise(address, size / kHugePageSize * kHugePageSize, advice);
+/// What the reads of one fetch_ranges() share. They can outlast the call.
+struct RangeStorage {
+  [[nodiscard]] std::span<std::byte> get_bytes(std::size_t range_index) const {
+    return {bytes.get() + offsets[range_index], bytes.get() + offsets[range_index + 1]};
   }
-}
 
-/// Faults on small pages would cost as much as the decryption.
-std::shared_ptr<std::byte[]> allocate_storage(std::size_t size) {
-  std::shared_ptr<std::byte[]> storage(new std::byte[size]);
-  advise_storage(storage.get(), size, MADV_HUGEPAGE);
-  return storage;
-}
-
-/// Returns the caller's reference. An abandoned read can outlast it, and then keeps only the pages
-/// that it writes.
-std::shared_ptr<void> lend_storage(std::shared_ptr<std::byte[]> storage, std::size_t size) {
-  void* const address = storage.get();
-  return {address, [storage = std::move(storage), size](void* bytes) {
-            if (storage.use_count() > 1) {
-              advise_storage(bytes, size, MADV_NOHUGEPAGE);
-              advise_storage(bytes, size, MADV_DONTNEED);
-            }
-          }};
-}
+  std::vector<std::size_t> offsets{0};
+  std::shared_ptr<std::byte[]> bytes;
+  std::vector<std::atomic<std::size_t>> received_sizes;
+};
 
 class ConcurrentSourceSet final : public SourceSet {
  public:
   ConcurrentSourceSet(std::size_t source_count, const SourceSetOptions& options)
       : free_cache_size_(static_cast<std::int64_t>(options.max_cache_size)),
         observer_(source_count, options.names, options.poll_interval_ns),
+        memory_budget_(options.max_range_memory_size),
+        work_(source_count),
         pool_(std::max<std::size_t>(options.thread_count, 1)) {}
 
   Result<> add_sources(const std::vector<std::string>& locations, const SourceSetOptions& options) {
     const std::size_t thread_count = std::max<std::size_t>(options.thread_count, 1);
     const std::size_t max_read_count = get_source_connection_limit(locations.size());
     std::size_t url_count = 0;
+    locations_ = locations;
     for (const std::string& location : locations) {
       if (!is_url_location(location)) {
-        sources_.emplace_back(limit_reads(pool_.make_reader(location), max_read_count),
-                              free_cache_size_, observer_, sources_.size());
-        source_clients_.push_back(nullptr);
+        sources_.emplace_back(
+            limit_reads(pool_.make_reader(location), max_read_count, work_[sources_.size()]),
+            free_cache_size_, observer_, sources_.size());
+        client_indexes_.push_back(kNoClient);
         continue;
       }
       CURLEW_RETURN_IF_ERROR(
@@ -174,16 +98,17 @@ class ConcurrentSourceSet final : public SourceSet {
             return Error{error.kind,
                          fmt::format("source {}: {}", sources_.size() + 1, error.message)};
           }));
-      if (clients_.size() < thread_count) {
+      while (clients_.size() < thread_count) {
         const std::size_t connection_count =
             max_read_count * locations.size() / thread_count + kMaxActiveRequestCount;
         CURLEW_ASSIGN_OR_RETURN(
             clients_.emplace_back(),
             HttpClient::create(options.credentials, kMaxActiveRequestCount, connection_count));
       }
-      source_clients_.push_back(clients_[url_count++ % thread_count].get());
+      client_indexes_.push_back(url_count++ % thread_count);
       sources_.emplace_back(
-          limit_reads(make_http_reader(*source_clients_.back(), location), max_read_count),
+          limit_reads(make_http_reader(*clients_[client_indexes_.back()], location), max_read_count,
+                      work_[sources_.size()]),
           free_cache_size_, observer_, sources_.size());
     }
     return {};
@@ -193,46 +118,65 @@ class ConcurrentSourceSet final : public SourceSet {
                                                   const StreamInterval& interval,
                                                   std::chrono::nanoseconds max_age,
                                                   Deadline deadline,
-                                                  std::chrono::nanoseconds max_extension) override {
-    return run_calls<SourceListing>(
-        source_indexes, deadline, max_extension,
-        [&](std::size_t index, const AbandonmentCheck& is_abandoned, auto callback) {
+                                                  const WaitPolicy& policy) override {
+    auto results = run_calls<SourceListing>(
+        source_indexes, CallDeadline(steady_clock::now(), deadline, policy),
+        [&](std::size_t index) { return client_indexes_[source_indexes[index]]; },
+        [&](std::size_t index, auto& /*pending*/, const AbandonmentCheck& is_abandoned,
+            auto callback) {
           sources_[source_indexes[index]].list_interval(interval, max_age, is_abandoned,
                                                         std::move(callback));
         });
+    std::vector<Result<SourceListing>> listings;
+    listings.reserve(results.size());
+    for (auto& result : results) {
+      listings.push_back(result ? std::move(*result) : make_timeout_failure());
+    }
+    return listings;
   }
 
   FetchedRanges fetch_ranges(std::span<const RangeRequest> requests, std::size_t max_size,
-                             Deadline deadline, std::chrono::nanoseconds max_extension) override {
+                             Deadline deadline, const WaitPolicy& policy,
+                             const RangeInspector& inspect_range) override {
     const auto oversized = find_oversized_sources(requests, max_size);
-    std::vector<std::size_t> source_indexes;
-    std::vector<std::size_t> offsets{0};
+    const auto storage = std::make_shared<RangeStorage>();
     for (const auto& [source_index, range] : requests) {
-      source_indexes.push_back(source_index);
-      offsets.push_back(offsets.back() +
-                        (oversized.contains(source_index) ? 0 : range->get_size()));
+      storage->offsets.push_back(storage->offsets.back() +
+                                 (oversized.contains(source_index) ? 0 : range->get_size()));
     }
-    const std::shared_ptr<std::byte[]> storage = allocate_storage(offsets.back());
-    const auto start_call = [&](std::size_t index, const AbandonmentCheck& is_abandoned,
-                                auto callback) {
-      const auto& [source_index, range] = requests[index];
-      const std::span bytes(storage.get() + offsets[index], storage.get() + offsets[index + 1]);
-      if (const auto entry = oversized.find(source_index); entry != oversized.end()) {
-        callback(make_input_error("the source's {} bytes do not fit in the limit of {} bytes",
-                                  entry->second, max_size));
-      } else if (bytes.empty()) {
-        callback(bytes);
-      } else {
-        sources_[source_index].fetch_range(
-            *range, bytes, is_abandoned, [storage, bytes, callback](const Result<>& result) {
-              callback(result.map([bytes] { return std::span<const std::byte>(bytes); }));
-            });
+    storage->bytes = allocate_range_storage(storage->offsets.back());
+    storage->received_sizes = std::vector<std::atomic<std::size_t>>(requests.size());
+    const std::vector<RangePiece> pieces = plan_pieces(requests, *storage);
+    const auto piece_results =
+        fetch_pieces(requests, pieces, storage, CallDeadline(steady_clock::now(), deadline, policy),
+                     inspect_range);
+
+    FetchedRanges fetched{
+        .has_timed_out = std::vector<bool>(requests.size()),
+        .storage = lend_range_storage({storage, storage->bytes.get()}, storage->offsets.back())};
+    for (std::size_t index = 0; index < requests.size(); ++index) {
+      fetched.prefixes.emplace_back(storage->get_bytes(index));
+      fetched.results.emplace_back(fetched.prefixes.back());
+      if (const auto entry = oversized.find(requests[index].source_index);
+          entry != oversized.end()) {
+        fetched.results.back() = make_input_error(
+            "the source's {} bytes do not fit in the limit of {} bytes", entry->second, max_size);
       }
-    };
-    return {
-        run_calls<std::span<const std::byte>>(source_indexes, deadline, max_extension, start_call),
-        lend_storage(storage, offsets.back())};
+    }
+    for (std::size_t index = 0; index < pieces.size(); ++index) {
+      const std::size_t range_index = pieces[index].range_index;
+      if (const auto& result = piece_results[index];
+          fetched.results[range_index] && !(result && *result)) {
+        fetched.results[range_index] =
+            result ? tl::unexpected(result->error()) : make_timeout_failure();
+        fetched.prefixes[range_index] = fetched.prefixes[range_index].first(pieces[index].offset);
+        fetched.has_timed_out[range_index] = !result;
+      }
+    }
+    return fetched;
   }
+
+  RangeMemoryBudget& get_memory_budget() override { return memory_budget_; }
 
   void cancel_calls() override {
     is_cancelled_ = true;
@@ -254,39 +198,130 @@ class ConcurrentSourceSet final : public SourceSet {
   }
 
  private:
-  /// Calls `start_call(index, deadline, callback)` for each available source, and waits for the
-  /// callbacks.
+  /// The client index of a source that is a directory.
+  static constexpr std::size_t kNoClient = SIZE_MAX;
+
+  static tl::unexpected<Error> make_timeout_failure() {
+    return make_failure("the request timed out");
+  }
+
+  /// The pieces of each range are in ascending order.
+  [[nodiscard]] std::vector<RangePiece> plan_pieces(std::span<const RangeRequest> requests,
+                                                    const RangeStorage& storage) const {
+    std::vector<RangePiece> pieces;
+    std::vector<RangePiece> directory_pieces;
+    for (std::size_t index = 0; index < requests.size(); ++index) {
+      const std::size_t source_index = requests[index].source_index;
+      const std::size_t client_index = client_indexes_.at(source_index);
+      const std::size_t size = storage.get_bytes(index).size();
+      for (std::size_t offset = 0; offset < size; offset += RangePiece::kMaxSize) {
+        (client_index == kNoClient ? directory_pieces : pieces)
+            .push_back({index, source_index, offset, std::min(size - offset, RangePiece::kMaxSize),
+                        client_index});
+      }
+    }
+    if (!pieces.empty()) {
+      balance_pieces(pieces, clients_.size());
+    }
+    pieces.insert(pieces.end(), directory_pieces.begin(), directory_pieces.end());
+    return pieces;
+  }
+
+  /// Returns a reader for each pair of a source and a thread that is not the source's own.
+  std::map<std::pair<std::size_t, std::size_t>, SourceReader> make_extra_readers(
+      std::span<const RangePiece> pieces) {
+    std::map<std::pair<std::size_t, std::size_t>, SourceReader> readers;
+    for (const RangePiece& piece : pieces) {
+      if (const std::pair key(piece.source_index, piece.thread_index);
+          piece.thread_index != client_indexes_[piece.source_index] && !readers.contains(key)) {
+        readers[key] = limit_reads(
+            make_http_reader(*clients_[piece.thread_index], locations_[piece.source_index]), 1,
+            work_[piece.source_index]);
+      }
+    }
+    return readers;
+  }
+
+  std::vector<std::optional<Result<>>> fetch_pieces(std::span<const RangeRequest> requests,
+                                                    std::span<const RangePiece> pieces,
+                                                    const std::shared_ptr<RangeStorage>& storage,
+                                                    const CallDeadline& deadline,
+                                                    const RangeInspector& inspect_range) {
+    const auto extra_readers = make_extra_readers(pieces);
+    std::vector<std::size_t> source_indexes(pieces.size());
+    std::ranges::transform(pieces, source_indexes.begin(), &RangePiece::source_index);
+    const auto start_call = [&](std::size_t index, PendingResults<void>& pending,
+                                const AbandonmentCheck& is_abandoned, auto callback) {
+      const RangePiece& piece = pieces[index];
+      const ListedRange& range = *requests[piece.range_index].range;
+      const auto reader = extra_readers.find({piece.source_index, piece.thread_index});
+      // `callback` keeps `pending` alive.
+      auto finish_piece = [&pending, &inspect_range, storage = storage, piece,
+                           callback = std::move(callback)](Result<> result) mutable {
+        const std::span<const std::byte> bytes = storage->get_bytes(piece.range_index);
+        if (result && storage->received_sizes[piece.range_index].fetch_add(piece.size) ==
+                          bytes.size() - piece.size) {
+          pending.run_unless_abandoned([&] {
+            if (inspect_range) {
+              inspect_range(piece.range_index, bytes);
+            }
+          });
+        }
+        storage.reset();
+        callback(std::move(result));
+      };
+      sources_[piece.source_index].fetch_range(
+          range.file, range.begin_offset + piece.offset,
+          storage->get_bytes(piece.range_index).subspan(piece.offset, piece.size),
+          reader != extra_readers.end() ? reader->second : nullptr, is_abandoned,
+          std::move(finish_piece));
+    };
+    return run_calls<void>(
+        source_indexes, deadline, [&](std::size_t index) { return pieces[index].thread_index; },
+        start_call);
+  }
+
+  /// Calls `start_call(index, pending, is_abandoned, callback)` for each item whose source is
+  /// available, on the thread of the client `get_client_index(index)`, and waits for the callbacks.
+  /// Returns std::nullopt for an item that has timed out.
   template <typename Value>
-  std::vector<Result<Value>> run_calls(std::span<const std::size_t> source_indexes,
-                                       Deadline deadline, std::chrono::nanoseconds max_extension,
-                                       const auto& start_call) {
-    const auto pending = std::make_shared<PendingResults<Value>>(
-        source_indexes, CallDeadline(steady_clock::now(), deadline, max_extension));
+  std::vector<std::optional<Result<Value>>> run_calls(std::span<const std::size_t> source_indexes,
+                                                      const CallDeadline& deadline,
+                                                      const auto& get_client_index,
+                                                      const auto& start_call) {
+    const auto pending = std::make_shared<PendingResults<Value>>(source_indexes, work_, deadline);
     const AbandonmentCheck is_abandoned = [pending] { return pending->is_abandoned(); };
-    for (std::size_t index = 0; index < source_indexes.size(); ++index) {
-      const auto start_item = [&, pending, index] {
-        const SourceClient::Callback<Value> set_result =
-            [pending, index, now = steady_clock::now()](Result<Value> result) {
-              pending->set_result(index, now, std::move(result));
-            };
+    const auto start_item = [&, pending](std::size_t index) {
+      pending->start_item(index, [&] {
+        auto set_result = [pending, index, now = steady_clock::now()](Result<Value> result) {
+          pending->set_result(index, now, std::move(result));
+        };
         if (const Result<> status = sources_[source_indexes[index]].check_availability(); !status) {
           set_result(tl::unexpected(status.error()));
         } else {
-          start_call(index, is_abandoned, set_result);
+          start_call(index, *pending, is_abandoned, std::move(set_result));
         }
-        pending->count_started_item();
-      };
-      HttpClient* const client = source_clients_.at(source_indexes[index]);
-      client != nullptr ? client->run_when_ready(start_item) : start_item();
+      });
+    };
+    // The last element is for the directories.
+    std::vector<std::vector<std::size_t>> client_items(clients_.size() + 1);
+    for (std::size_t index = 0; index < source_indexes.size(); ++index) {
+      client_items[std::min(get_client_index(index), clients_.size())].push_back(index);
     }
-    std::vector<Result<Value>> results;
-    results.reserve(source_indexes.size());
-    for (auto& result : pending->take_results(pool_, extension_budget_, is_cancelled_)) {
-      if (!result) {
-        sources_[source_indexes[results.size()]].record_timeout();
-        result = make_failure("the request timed out");
+    for (std::size_t client_index = 0; client_index < clients_.size(); ++client_index) {
+      const std::span items(client_items[client_index]);
+      clients_[client_index]->run_when_ready(
+          items.size(), [start_item, items](std::size_t position) { start_item(items[position]); });
+    }
+    std::ranges::for_each(client_items.back(), start_item);
+    auto results = pending->take_results(extension_budget_, [this] {
+      pool_.replace_stalled_thread();
+      return !is_cancelled_;
+    });
+    for (std::size_t index = 0; index < results.size(); ++index) {
+      if (!results[index]) {
+        sources_[source_indexes[index]].record_timeout();
       }
-      results.push_back(std::move(*result));
     }
     return results;
   }
@@ -295,8 +330,11 @@ class ConcurrentSourceSet final : public SourceSet {
   std::atomic<std::int64_t> free_cache_size_;
   SourceObserver observer_;
   ExtensionBudget extension_budget_;
+  RangeMemoryBudget memory_budget_;
+  std::vector<SourceWork> work_;
+  std::vector<std::string> locations_;
   std::deque<SourceClient> sources_;
-  std::vector<HttpClient*> source_clients_;  ///< Null for a directory.
+  std::vector<std::size_t> client_indexes_;  ///< Of the client that has each source's connections.
   // These end first, because their threads use the sources.
   std::vector<std::unique_ptr<HttpClient>> clients_;
   DirectoryReaderPool pool_;

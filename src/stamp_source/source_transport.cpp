@@ -39,15 +39,21 @@ Result<std::optional<std::string>> read_from_directory(const std::filesystem::pa
   return "";
 }
 
-class ReadLimiter {
+class ReadLimiter : public std::enable_shared_from_this<ReadLimiter> {
  public:
-  ReadLimiter(SourceReader reader, std::size_t max_count)
-      : reader_(std::move(reader)), free_count_(max_count) {}
+  ReadLimiter(SourceReader reader, std::size_t max_count, SourceWork& work)
+      : reader_(std::move(reader)), work_(work), free_count_(max_count) {}
 
   void submit_read(SourceRead read, SourceReadCallback callback) {
+    work_.requested_ns += get_work_ns(read);
     std::unique_lock lock(mutex_);
     if (free_count_ == 0) {
-      queue_.emplace_back(std::move(read), std::move(callback));
+      const auto position =
+          read.is_index_file
+              ? std::ranges::find_if(queue_,
+                                     [](const auto& queued) { return !queued.first.is_index_file; })
+              : queue_.end();
+      queue_.emplace(position, std::move(read), std::move(callback));
       return;
     }
     --free_count_;
@@ -56,10 +62,33 @@ class ReadLimiter {
   }
 
  private:
+  struct RunningRead {
+    std::shared_ptr<ReadLimiter> limiter;
+    SourceReadCallback callback;
+    std::int64_t counted_ns = 0;
+
+    void count_work(std::int64_t work_ns) {
+      limiter->work_.finished_ns += work_ns - std::exchange(counted_ns, work_ns);
+    }
+  };
+
+  static std::int64_t get_work_ns(const SourceRead& read) {
+    return SourceWork::kRequestNs + std::ssize(read.destination) * SourceWork::kByteNs;
+  }
+
   void start_read(SourceRead read, SourceReadCallback callback) {
-    reader_(std::move(read), [this, callback = std::move(callback)](auto result) {
-      start_next_read();
-      callback(std::move(result));
+    auto running =
+        std::make_shared<RunningRead>(RunningRead{shared_from_this(), std::move(callback)});
+    if (!read.is_index_file) {
+      read.report_progress = [&state = *running](std::size_t size) {
+        state.count_work(static_cast<std::int64_t>(size) * SourceWork::kByteNs);
+      };
+    }
+    const std::int64_t work_ns = get_work_ns(read);
+    reader_(std::move(read), [running = std::move(running), work_ns](auto result) {
+      running->count_work(work_ns);
+      running->limiter->start_next_read();
+      running->callback(std::move(result));
     });
   }
 
@@ -73,12 +102,14 @@ class ReadLimiter {
         start_read(std::move(read), std::move(callback));
         return;
       }
+      work_.finished_ns += get_work_ns(read);
       callback(make_failure("the read timed out"));
     }
     ++free_count_;
   }
 
   const SourceReader reader_;
+  SourceWork& work_;
   std::mutex mutex_;
   std::size_t free_count_;
   std::list<std::pair<SourceRead, SourceReadCallback>> queue_;
@@ -86,14 +117,14 @@ class ReadLimiter {
 
 }  // namespace
 
-SourceReader limit_reads(SourceReader reader, std::size_t max_count) {
+SourceReader limit_reads(SourceReader reader, std::size_t max_count, SourceWork& work) {
   return std::bind_front(&ReadLimiter::submit_read,
-                         std::make_shared<ReadLimiter>(std::move(reader), max_count));
+                         std::make_shared<ReadLimiter>(std::move(reader), max_count, work));
 }
 
 SourceReader make_http_reader(HttpClient& client, std::string base_url) {
   base_url += base_url.ends_with('/') ? "" : "/";
-  return [&client, base_url](const SourceRead& read, SourceReadCallback callback) {
+  return [&client, base_url](SourceRead read, SourceReadCallback callback) {
     HttpRequest request{
         .url = read.is_index_file ? fmt::format("{}{}/{}", base_url, kIndexDirectoryName, read.name)
                                   : base_url + escape_url_text(read.name),
@@ -101,7 +132,8 @@ SourceReader make_http_reader(HttpClient& client, std::string base_url) {
         .max_body_size = kMaxIndexFileSize,
         .range_destination = read.destination,
         .range_offset = read.offset,
-        .is_extended = std::not_fn(read.is_abandoned)};
+        .is_extended = std::not_fn(std::move(read.is_abandoned)),
+        .report_progress = std::move(read.report_progress)};
     const int expected_status = read.is_index_file ? 200 : 206;
     client.start_request(std::move(request), [expected_status, callback = std::move(callback)](
                                                  Result<HttpResponse> response) {

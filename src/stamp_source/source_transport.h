@@ -8,7 +8,7 @@
 
 #include "common/result.h"
 #include "platform/http/http_client.h"
-#include "platform/worker.h"
+#include "stamp_source/call_deadline.h"
 
 namespace curlew {
 
@@ -25,6 +25,7 @@ struct SourceRead {
   std::uint64_t offset = 0;
   std::span<std::byte> destination;  ///< Of a stamp file's range. It must outlive the callback.
   AbandonmentCheck is_abandoned;
+  std::function<void(std::size_t)> report_progress;  ///< As in HttpRequest.
 };
 
 /// Gets an index file's contents, an empty string for a range, or std::nullopt for a missing file.
@@ -37,8 +38,10 @@ using SourceReader = std::function<void(SourceRead, SourceReadCallback)>;
 /// `client` must outlive the result.
 [[nodiscard]] SourceReader make_http_reader(HttpClient& client, std::string base_url);
 
-/// Returns a reader that passes up to `max_count` reads at once to `reader`, and queues the others.
-[[nodiscard]] SourceReader limit_reads(SourceReader reader, std::size_t max_count);
+/// Returns a reader that passes up to `max_count` reads at once to `reader`, and queues the others,
+/// with index files before ranges. It adds all of them to `work`, which must outlive the reads.
+[[nodiscard]] SourceReader limit_reads(SourceReader reader, std::size_t max_count,
+                                       SourceWork& work);
 
 /// Reads directories on its threads.
 class DirectoryReaderPool {

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "stamp_source/published_directory.h"
+#include "stamp_source/source_pieces.h"
 #include "support/scripted_http_server.h"
 
 namespace curlew {
@@ -175,6 +176,49 @@ TEST_F(HttpSourceTest, TimeoutLeavesTheConnectionOpen) {
     ASSERT_LT(std::chrono::steady_clock::now(), deadline);
   }
   EXPECT_EQ(server.get_connection_count(), 1);
+}
+
+/// Serves ranges of a file whose byte at each offset is that offset modulo 251.
+void serve_pattern(std::size_t file_size, const std::string& request,
+                   const ScriptedHttpServer::Sender& send) {
+  const std::size_t position = request.find("bytes=");
+  std::size_t offset = std::stoul(request.substr(position + 6));
+  const std::size_t end_offset = std::stoul(request.substr(request.find('-', position) + 1)) + 1;
+  std::string body(end_offset <= file_size ? end_offset - offset : 0, '\0');
+  std::ranges::generate(body, [&offset] { return static_cast<char>(offset++ % 251); });
+  send(format_response(body.empty() ? 416 : 206, body));
+}
+
+bool has_pattern(std::span<const std::byte> bytes, std::size_t offset) {
+  return std::ranges::all_of(bytes, [&offset](std::byte value) {
+    return std::to_integer<std::size_t>(value) == offset++ % 251;
+  });
+}
+
+TEST(BusySourceTest, SpreadsARangeOverTheThreadsAndKeepsThePiecesBeforeAFailure) {
+  constexpr std::size_t kFileSize = 8 * RangePiece::kMaxSize + 1000;
+  const ScriptedHttpServer server(std::bind_front(serve_pattern, kFileSize));
+  // With this many sources, each has one connection of its own.
+  const auto sources =
+      SourceSet::create(std::vector(4000, server.get_url()), {.thread_count = 4}).value();
+  ListedRange range{{.name = "feed.stamps"}, 128, kFileSize};
+  int inspection_count = 0;
+  const auto fetch_range = [&] {
+    return sources->fetch_ranges(std::array{RangeRequest{0, &range}}, SIZE_MAX,
+                                 get_distant_deadline(), {},
+                                 [&](std::size_t /*index*/, std::span<const std::byte> bytes) {
+                                   ++inspection_count;
+                                   EXPECT_TRUE(has_pattern(bytes, range.begin_offset));
+                                 });
+  };
+  EXPECT_EQ(fetch_range().results[0].value().size(), range.get_size());
+  EXPECT_GE(server.get_connection_count(), 3);
+  range.end_offset += RangePiece::kMaxSize;
+  const FetchedRanges fetched = fetch_range();
+  EXPECT_THAT(fetched.results[0].error().message, HasSubstr("status 416"));
+  EXPECT_EQ(fetched.prefixes[0].size(), 8 * RangePiece::kMaxSize);
+  EXPECT_TRUE(has_pattern(fetched.prefixes[0], range.begin_offset));
+  EXPECT_EQ(inspection_count, 1);
 }
 
 TEST(SourceLocationTest, RefusesUnsafeUrlsWithoutQuotingThem) {

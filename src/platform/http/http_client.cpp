@@ -78,10 +78,11 @@ class EpollHttpClient final : public HttpClient {
     submitted_.splice(submitted_.end(), node);
   }
 
-  void run_when_ready(Task task) override {
-    const std::scoped_lock lock(mutex_);
-    wake_thread();
-    tasks_.push_back(std::move(task));
+  void run_when_ready(std::size_t count, std::function<void(std::size_t)> task) override {
+    if (const std::scoped_lock lock(mutex_); count > 0) {
+      wake_thread();
+      tasks_.push_back({count, std::move(task)});
+    }
   }
 
   void cancel_requests() override {
@@ -91,6 +92,12 @@ class EpollHttpClient final : public HttpClient {
   [[nodiscard]] SteadyTime get_lookup_wait_time() const override { return lookup_wait_time_; }
 
  private:
+  struct RepeatedTask {
+    std::size_t count = 0;
+    std::function<void(std::size_t)> run;
+    std::size_t next_index = 0;
+  };
+
   /// Needs `mutex_`.
   void wake_thread() {
     if (submitted_.empty() && tasks_.empty() && std::this_thread::get_id() != thread_.get_id()) {
@@ -126,10 +133,13 @@ class EpollHttpClient final : public HttpClient {
       if (!queued_.empty() || tasks_.empty()) {
         break;
       }
-      const Task task = std::move(tasks_.front());
-      tasks_.pop_front();
-      lock.unlock();
-      task();
+      if (RepeatedTask& task = tasks_.front(); task.next_index == task.count) {
+        tasks_.pop_front();
+      } else {
+        // Only this thread removes an element, and appending one moves no other.
+        lock.unlock();
+        task.run(task.next_index++);
+      }
     }
     return !queued_.empty();
   }
@@ -345,7 +355,7 @@ class EpollHttpClient final : public HttpClient {
   std::atomic<SteadyTime> lookup_wait_time_;
   std::mutex mutex_;  ///< Guards the next two members.
   std::list<HttpTransfer> submitted_;
-  std::deque<Task> tasks_;
+  std::deque<RepeatedTask> tasks_;
 
   // These belong to `thread_`.
   FileDescriptor epoll_ = adopt_descriptor(::epoll_create1(EPOLL_CLOEXEC), "epoll_create1");

@@ -59,9 +59,10 @@ class HttpClient {
   /// `callback` is called exactly once, at the latest shortly after the deadline.
   virtual void start_request(HttpRequest request, Callback callback) = 0;
 
-  /// Runs `task` on the client's thread once a request could start without waiting. A deadline that
-  /// is set then excludes the time for which the client itself was busy.
-  virtual void run_when_ready(std::function<void()> task) = 0;
+  /// Calls `task` with each index below `count`, on the client's thread, whenever a request could
+  /// start without waiting. A deadline that is set then excludes the time for which the client
+  /// itself was busy.
+  virtual void run_when_ready(std::size_t count, std::function<void(std::size_t)> task) = 0;
 
   /// Fails all unfinished and all later requests, so that their callers can shut down.
   virtual void cancel_requests() = 0;
