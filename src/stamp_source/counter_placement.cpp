@@ -1,5 +1,7 @@
 #include "stamp_source/counter_placement.h"
 
+#include <ranges>
+
 #include "platform/posix_file_system.h"
 #include "stamp_writer/sidecar_files.h"
 
@@ -11,14 +13,9 @@ using stamp_format::Placement;
 
 namespace {
 
-/// Returns whether `other` is of the same writer as `own` or, without `needs_same_writer`, its
-/// boot.
-bool is_related_file(const stamp_format::FileHeader& other, const stamp_format::FileHeader& own,
-                     bool needs_same_writer) {
-  return needs_same_writer
-             ? other.writer_id == own.writer_id
-             : other.boot_id == own.boot_id && own.boot_id != decltype(own.boot_id){} &&
-                   other.host_name == own.host_name;
+bool is_of_same_boot(const stamp_format::FileHeader& other, const stamp_format::FileHeader& own) {
+  return other.boot_id == own.boot_id && own.boot_id != decltype(own.boot_id){} &&
+         other.host_name == own.host_name;
 }
 
 /// Chooses the writer's first estimate, or else the first of its boot, as the batch merge does.
@@ -28,8 +25,12 @@ Result<Placement> choose_placement(const IndexUpdate& update, const stamp_format
   for (const bool is_own_pass : {true, false}) {
     stamp_format::ReferencePoint first;
     bool is_pending = false;
-    for (const auto& [id, listed] : update.directory.get_files()) {
-      if (!is_related_file(listed.header, own, is_own_pass)) {
+    const auto& files = update.directory.get_files();
+    for (const auto& [id, listed] :
+         is_own_pass ? std::ranges::subrange(files.lower_bound({own.writer_id, 0}),
+                                             files.upper_bound({own.writer_id, UINT64_MAX}))
+                     : std::ranges::subrange(files.begin(), files.end())) {
+      if (!is_own_pass && !is_of_same_boot(listed.header, own)) {
         continue;
       }
       CURLEW_ASSIGN_OR_RETURN(auto file, LocalStampFile::open(update.directory.get_path(), listed));

@@ -10,6 +10,12 @@ inline constexpr std::int64_t kIndexMarginNs = 1'000'000;
 /// Covers the delay between a watermark, or a later event, and the events that preceded it.
 inline constexpr std::int64_t kLossMarginNs = 1'000'000'000;
 
+/// A finer watermark would only cause more writes.
+[[nodiscard]] inline std::int64_t round_watermark(std::int64_t watermark_ns) {
+  const std::int64_t cell_number = get_cell_number(watermark_ns);
+  return get_cell_interval(cell_number, cell_number).begin_ns;
+}
+
 struct FoundLoss {
   ListedLoss loss;
   std::string cause;

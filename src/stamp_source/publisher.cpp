@@ -8,9 +8,9 @@
 #include <random>
 
 #include "stamp_source/counter_placement.h"
+#include "stamp_source/follower_set.h"
 #include "stamp_source/index_store.h"
 #include "stamp_source/loss_repair.h"
-#include "stamp_source/writer_follower.h"
 
 namespace curlew {
 namespace {
@@ -32,8 +32,8 @@ constexpr const char* kCopyWarning =
 
 class DirectoryPublisher final : public StampPublisher {
  public:
-  DirectoryPublisher(const std::filesystem::path& directory, IndexStore store)
-      : directory_(directory), store_(std::move(store)) {}
+  DirectoryPublisher(StampDirectory directory, IndexStore store)
+      : directory_(std::move(directory)), store_(std::move(store)) {}
 
   Result<> load_state(const PublisherOptions& options) {
     CURLEW_ASSIGN_OR_RETURN(std::optional<StampIndex> listing, store_.load_listing());
@@ -65,13 +65,9 @@ class DirectoryPublisher final : public StampPublisher {
             store_placement(directory_.get_path(), writer_id, position.placement));
       }
     }
-    is_reindexing_ = !checkpoint || checkpoint->index_id != index_.version.index_id;
-    if (!is_reindexing_) {
-      checkpoint_ = *checkpoint;
-      for (const auto& [writer_id, position] : checkpoint->writers) {
-        followers_.try_emplace(writer_id, writer_id, position);
-      }
-    }
+    followers_ = checkpoint && checkpoint->index_id == index_.version.index_id
+                     ? FollowerSet(*checkpoint)
+                     : FollowerSet(index_.version.index_id);
     store_.remove_other_pages(index_);
     return {};
   }
@@ -103,8 +99,7 @@ class DirectoryPublisher final : public StampPublisher {
     update_run(host_watermark_ns);
     CURLEW_RETURN_IF_ERROR(move_entries_to_pages(update));
     CURLEW_RETURN_IF_ERROR(directory_.scan_files());
-    std::vector<std::uint64_t> removed_writers;
-    const std::int64_t watermark_ns = follow_writers(update, removed_writers);
+    const std::int64_t watermark_ns = followers_.follow_writers(update);
     if (repair_.is_running() || update_count_ % kPruningInterval == 0) {
       repair_.repair_losses(update);
     }
@@ -124,13 +119,10 @@ class DirectoryPublisher final : public StampPublisher {
     if (unused_page) {
       store_.remove_page(*unused_page);
     }
-    // Only now is a gap of these writers durable.
-    for (const std::uint64_t writer_id : removed_writers) {
-      if (directory_.remove_registration(writer_id)) {
-        followers_.erase(writer_id);
-      }
-    }
-    CURLEW_RETURN_IF_ERROR(update_checkpoint());
+    // Only now are the writers' gaps durable.
+    followers_.remove_writers_without_files(directory_);
+    CURLEW_RETURN_IF_ERROR(
+        followers_.save_checkpoint(store_, update_count_ % kCheckpointInterval == 0));
     ++update_count_;
     return PublicationReport{update.remaining_entry_count <= 0, std::move(update.warnings)};
   }
@@ -142,10 +134,8 @@ class DirectoryPublisher final : public StampPublisher {
     index_.version.index_id = std::uniform_int_distribution<std::uint64_t>(1)(device);
     index_.start_ns = start_ns;
     index_.add_gap({stamp_format::kNoTimeNs, start_ns});
-    followers_.clear();
+    followers_ = FollowerSet(index_.version.index_id);
     repair_ = {};
-    is_reindexing_ = true;
-    new_writer_watermark_ns_ = stamp_format::kNoTimeNs;
     update_count_ = 0;
   }
 
@@ -163,12 +153,6 @@ class DirectoryPublisher final : public StampPublisher {
            store_.has_copied_page(index_, kCheckedPageCount);
   }
 
-  /// A finer watermark would only cause more writes.
-  static std::int64_t round_watermark(std::int64_t watermark_ns) {
-    const std::int64_t cell_number = get_cell_number(watermark_ns);
-    return get_cell_interval(cell_number, cell_number).begin_ns;
-  }
-
   /// Begins a run at the first update and after a pause.
   void update_run(std::int64_t host_watermark_ns) {
     if (update_count_ == 0 || host_watermark_ns > add_time_offset(run_time_ns_, kMaxRunPauseNs)) {
@@ -180,9 +164,6 @@ class DirectoryPublisher final : public StampPublisher {
 
   /// After an estimate that was far ahead, slices would otherwise be complete before their events.
   void retract_future_watermark(IndexUpdate& update) {
-    if (new_writer_watermark_ns_ > update.max_watermark_ns) {
-      new_writer_watermark_ns_ = stamp_format::kNoTimeNs;
-    }
     if (index_.watermark_ns > update.max_watermark_ns) {
       const StreamInterval retracted{round_watermark(update.host_watermark_ns),
                                      index_.watermark_ns};
@@ -190,76 +171,6 @@ class DirectoryPublisher final : public StampPublisher {
       update.warnings.emplace_back("the watermark was in the future, and is lowered");
       index_.watermark_ns = retracted.begin_ns;
     }
-  }
-
-  void add_followers(std::int64_t host_watermark_ns) {
-    // With the published watermark, overlapping new writers would hold it forever.
-    const WriterPosition position{.watermark_ns =
-                                      std::max(index_.watermark_ns, new_writer_watermark_ns_)};
-    const auto add_follower = [&](std::uint64_t writer_id) {
-      if (followers_.contains(writer_id)) {
-        return;
-      }
-      // A registration is removed only with the writer's position.
-      const bool is_new = !is_reindexing_ && directory_.has_original_registration(writer_id);
-      WriterPosition start = position;
-      if (!is_new) {
-        start.reindexed_end_ns = index_.watermark_ns != stamp_format::kNoTimeNs
-                                     ? index_.watermark_ns
-                                     : host_watermark_ns;
-      }
-      followers_.try_emplace(writer_id, writer_id, start);
-    };
-    for (const auto& [id, file] : directory_.get_files()) {
-      add_follower(id.writer_id);
-    }
-    std::ranges::for_each(directory_.get_registered_writers(), add_follower);
-    is_reindexing_ = false;
-    // An unreadable file may be of a writer that is older than this update.
-    if (directory_.get_problems().empty()) {
-      new_writer_watermark_ns_ = std::max(new_writer_watermark_ns_, host_watermark_ns);
-    }
-  }
-
-  /// Returns the lowest watermark among the host and its writers. `removed_writers` gets those that
-  /// have ended, and have neither a file nor a loss that one could end.
-  std::int64_t follow_writers(IndexUpdate& update, std::vector<std::uint64_t>& removed_writers) {
-    std::int64_t watermark_ns = update.host_watermark_ns;
-    const auto hold_watermark = [&](const std::string& cause) {
-      watermark_ns = stamp_format::kNoTimeNs;
-      update.warnings.push_back(cause + ", so the watermark cannot advance");
-    };
-    std::ranges::for_each(directory_.get_problems(), hold_watermark);
-    add_followers(update.host_watermark_ns);
-    // The writer that is furthest behind comes first, so that a backlog advances evenly.
-    std::vector<std::pair<std::int64_t, std::uint64_t>> order;
-    order.reserve(followers_.size());
-    for (const auto& [writer_id, follower] : followers_) {
-      order.emplace_back(follower.get_position().watermark_ns, writer_id);
-    }
-    std::ranges::sort(order);
-    for (const auto& [previous_ns, writer_id] : order) {
-      WriterFollower& follower = followers_.at(writer_id);
-      if (const Result<bool> has_ended = follower.index_new_blocks(update); !has_ended) {
-        hold_watermark(fmt::format("writer {:016x}: {}", writer_id, has_ended.error().message));
-      } else if (!*has_ended) {
-        const std::int64_t writer_ns = follower.get_position().watermark_ns;
-        watermark_ns = std::min(watermark_ns, writer_ns);
-        std::int64_t& max_ns = index_.boots.back().max_writer_watermark_ns;
-        max_ns = std::max(max_ns > update.max_watermark_ns ? writer_ns : max_ns,
-                          round_watermark(writer_ns));
-      } else if (directory_.find_file_from({writer_id, 0}) == nullptr &&
-                 !has_repairable_loss(writer_id)) {
-        removed_writers.push_back(writer_id);
-      }
-    }
-    return watermark_ns;
-  }
-
-  [[nodiscard]] bool has_repairable_loss(std::uint64_t writer_id) const {
-    return std::ranges::any_of(index_.losses, [writer_id](const ListedLoss& loss) {
-      return loss.file_id.writer_id == writer_id && loss.begin_offset != 0;
-    });
   }
 
   /// Gives the renamed files of the listing or a page their new names. Returns whether it has any.
@@ -431,39 +342,17 @@ class DirectoryPublisher final : public StampPublisher {
     return numbers[0];
   }
 
-  /// Saves at once when a file is finished, because its deletion would otherwise look like a loss.
-  Result<> update_checkpoint() {
-    IndexCheckpoint checkpoint{index_.version.index_id};
-    bool is_due = update_count_ % kCheckpointInterval == 0;
-    for (const auto& [writer_id, follower] : followers_) {
-      const WriterPosition& position = checkpoint.writers[writer_id] = follower.get_position();
-      const auto saved = checkpoint_.writers.find(writer_id);
-      is_due = is_due || saved == checkpoint_.writers.end() ||
-               saved->second.state != position.state ||
-               saved->second.file_index != position.file_index;
-    }
-    if (is_due && checkpoint != checkpoint_) {
-      CURLEW_RETURN_IF_ERROR(store_.save_checkpoint(checkpoint));
-      checkpoint_ = std::move(checkpoint);
-    }
-    return {};
-  }
-
   StampDirectory directory_;
   IndexStore store_;
   StampIndex index_;
   StampIndex published_;
-  IndexCheckpoint checkpoint_;
-  std::map<std::uint64_t, WriterFollower> followers_;
+  FollowerSet followers_{0};
   LossRepair repair_;
   std::vector<std::int64_t> unexamined_pages_;
   std::vector<std::string> start_warnings_;
   bool has_loaded_copy_ = false;
-  bool is_reindexing_ = false;  ///< The writers' positions are lost, and no scan has followed.
   std::uint64_t boot_key_ = 0;
   std::int64_t watermark_delay_ns_ = 0;
-  /// The host's watermark before the last scan that found every writer.
-  std::int64_t new_writer_watermark_ns_ = stamp_format::kNoTimeNs;
   std::int64_t run_time_ns_ = stamp_format::kNoTimeNs;  ///< The host's last watermark.
   std::uint64_t update_count_ = 0;
   std::int64_t pruning_time_ns_ = stamp_format::kNoTimeNs;
@@ -474,7 +363,8 @@ class DirectoryPublisher final : public StampPublisher {
 Result<std::unique_ptr<StampPublisher>> StampPublisher::open(const std::filesystem::path& directory,
                                                              const PublisherOptions& options) {
   CURLEW_ASSIGN_OR_RETURN(IndexStore store, IndexStore::open(directory));
-  auto publisher = std::make_unique<DirectoryPublisher>(directory, std::move(store));
+  auto publisher = std::make_unique<DirectoryPublisher>(
+      StampDirectory(directory, options.change_detection), std::move(store));
   CURLEW_RETURN_IF_ERROR(publisher->load_state(options));
   return publisher;
 }

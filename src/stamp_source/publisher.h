@@ -16,6 +16,7 @@ struct PublisherOptions {
   std::int64_t start_ns = stamp_format::kNoTimeNs;
   std::int64_t watermark_delay_ns = 0;  ///< By which the host's watermark precedes its estimate.
   std::uint64_t boot_key = read_boot_key();
+  ChangeDetection change_detection = ChangeDetection::kNotifications;
 };
 
 struct PublicationReport {

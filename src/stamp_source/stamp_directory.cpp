@@ -1,10 +1,12 @@
 #include "stamp_source/stamp_directory.h"
 
+#include <dirent.h>
 #include <fcntl.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <memory>
 
 #include "client/counter_source.h"
 #include "stamp_format/file_name.h"
@@ -47,6 +49,20 @@ Result<OpenedStampFile> open_stamp_file(const std::filesystem::path& directory,
     return make_failure("the file {}", describe_status(status));
   }
   return file;
+}
+
+bool is_examined_name(std::string_view name) {
+  return is_published_name(name) || is_hidden_stamp_name(name);
+}
+
+std::optional<std::uint64_t> parse_registration_name(std::string_view name) {
+  if (!name.starts_with(kRegistrationPrefix)) {
+    return std::nullopt;
+  }
+  std::uint64_t writer_id = 0;
+  std::from_chars(name.data() + kRegistrationPrefix.size(), name.data() + name.size(), writer_id,
+                  16);
+  return name == format_registration_name(writer_id) ? std::optional(writer_id) : std::nullopt;
 }
 
 }  // namespace
@@ -244,33 +260,6 @@ Result<stamp_format::FileEvidence> StampDirectory::read_evidence(LocalStampFile&
   return evidence;
 }
 
-Result<std::set<std::string>> StampDirectory::list_names() {
-  std::set<std::string> names;
-  std::error_code error;
-  // A pass can miss both names of a file that is renamed during it, but a file is renamed once. So
-  // there are two, and two after the one that finds a new registration.
-  for (int pass = 0, pass_count = 2; pass < pass_count && !error; ++pass) {
-    for (std::filesystem::directory_iterator entry(path_, error), end; !error && entry != end;
-         entry.increment(error)) {
-      if (std::string name = entry->path().filename();
-          is_published_name(name) || is_hidden_stamp_name(name)) {
-        names.insert(std::move(name));
-      } else if (std::uint64_t writer_id = 0; pass == 0 && name.starts_with(kRegistrationPrefix)) {
-        std::from_chars(name.data() + kRegistrationPrefix.size(), name.data() + name.size(),
-                        writer_id, 16);
-        if (name == format_registration_name(writer_id) &&
-            registered_writers_.insert(writer_id).second) {
-          pass_count = 3;
-        }
-      }
-    }
-  }
-  if (error) {
-    return make_failure("{}: cannot list the directory: {}", path_.string(), error.message());
-  }
-  return names;
-}
-
 bool StampDirectory::has_original_registration(std::uint64_t writer_id) const {
   struct statx status {};
   ::statx(AT_FDCWD, (path_ / format_registration_name(writer_id)).c_str(), 0,
@@ -291,76 +280,161 @@ bool StampDirectory::remove_registration(std::uint64_t writer_id) {
 }
 
 Result<> StampDirectory::scan_files() {
-  using namespace std::chrono_literals;
-  std::error_code error;
-  const auto change_time = std::filesystem::last_write_time(path_, error);
-  const auto now = std::chrono::steady_clock::now();
-  if (std::exchange(change_time_, change_time) != change_time) {
-    change_seen_time_ = now;
-  } else if (is_scan_final_ && !error) {
-    return {};
-  }
-  is_scan_final_ = false;
-  CURLEW_ASSIGN_OR_RETURN(const std::set<std::string> names, list_names());
-  // Only a rotated file's name is never reused.
-  std::map<std::string, FileHeader> known_headers;
-  const std::map<StampFileId, ListedFile> previous_files = std::exchange(files_, {});
-  for (const auto& [id, file] : previous_files) {
-    if (file.header.file_number != FileHeader::kNoFileNumber) {
-      known_headers.emplace(file.name, file.header);
-    }
-  }
+  watcher_.collect_changes(changes_);
+  CURLEW_ASSIGN_OR_RETURN(Names names, take_changed_names());
+  names.merge(std::exchange(polled_names_, {}));
   problems_.clear();
-  // A second change within the resolution of the file system's times leaves the time the same. The
-  // finer one is the kernel's tick.
-  const bool has_fine_times = change_time.time_since_epoch() % 10ms != 0ms;
-  is_scan_final_ = now - change_seen_time_ > (has_fine_times ? 40ms : 2000ms);
-  for (const std::string& name : names) {
-    add_file(name, known_headers);
+  read_files(names);
+  // A file that was renamed meanwhile is missing so far. Other changes wait for the next scan.
+  if (watcher_.has_notifications() && !names.empty()) {
+    watcher_.collect_changes(changes_);
+    names.clear();
+    std::ranges::copy_if(changes_.added_names, std::inserter(names, names.end()), is_examined_name);
+    if (changes_.needs_listing) {
+      CURLEW_RETURN_IF_ERROR(list_names(names));
+    }
+    read_files(names);
   }
-  for (const auto& [id, file] : files_) {
-    const auto previous = previous_files.find(id);
-    has_renamed_file_ |=
-        previous != previous_files.end() && is_renamed(previous->second.name, file.name);
+  for (const auto& [id, previous_name] : std::exchange(previous_names_, {})) {
+    const auto file = files_.find(id);
+    has_renamed_file_ |= file != files_.end() && is_renamed(previous_name, file->second.name);
   }
-  is_scan_final_ = is_scan_final_ && problems_.empty();
   return {};
 }
 
-void StampDirectory::add_file(const std::string& name,
-                              const std::map<std::string, FileHeader>& known) {
-  ListedFile file{name};
-  if (const auto entry = known.find(name); entry != known.end()) {
-    file.header = entry->second;
-  } else if (is_hidden_stamp_name(name)) {
-    if (const auto hidden = open_stamp_file(path_, name); hidden && hidden->header) {
-      problems_.push_back(fmt::format("{:?}: a stamp file's name must not start with a dot", name));
-    } else if (hidden) {
-      is_scan_final_ = false;
+Result<StampDirectory::Names> StampDirectory::take_changed_names() {
+  Names names;
+  if (changes_.needs_listing) {
+    CURLEW_RETURN_IF_ERROR(list_names(names));
+  }
+  DirectoryChanges changes = std::exchange(changes_, {});
+  for (const std::string& name : changes.modified_names) {
+    const auto known = files_by_name_.find(name);
+    if (known != files_by_name_.end() && known->second.is_rotated) {
+      changed_writers_.insert(known->second.id.writer_id);
+    } else {
+      changes.added_names.insert(name);
+    }
+  }
+  for (const std::string& name : changes.added_names) {
+    if (const auto writer_id = parse_registration_name(name)) {
+      add_registration(name);
+      changed_writers_.insert(*writer_id);
+    }
+  }
+  names.merge(changes.added_names);
+  names.merge(changes.removed_names);
+  std::erase_if(names, std::not_fn(is_examined_name));
+  return names;
+}
+
+Result<> StampDirectory::list_names(Names& names) {
+  const auto close_stream = [](DIR* stream) { ::closedir(stream); };
+  const std::unique_ptr<DIR, decltype(close_stream)> stream(::opendir(path_.c_str()));
+  if (stream == nullptr) {
+    return make_errno_failure("{}: cannot list the directory", path_.string());
+  }
+  ++listing_count_;
+  // After lost notifications, which are rare, any file may have been replaced.
+  const bool reads_all_files = watcher_.has_notifications();
+  std::string name;
+  // A pass can miss both names of a file that is renamed during it, but a file is renamed once. So
+  // there are two, and two after the one that finds a new registration.
+  for (int pass = 0, pass_count = 2; pass < pass_count; ++pass) {
+    ::rewinddir(stream.get());
+    // NOLINTNEXTLINE(concurrency-mt-unsafe): no other thread has the stream.
+    for (errno = 0; const dirent* entry = ::readdir(stream.get()); errno = 0) {
+      name = entry->d_name;
+      if (const auto known = files_by_name_.find(name);
+          known != files_by_name_.end() && known->second.is_rotated && !reads_all_files) {
+        known->second.listing_number = listing_count_;
+      } else if (is_examined_name(name)) {
+        names.insert(name);
+      } else if (pass == 0 && add_registration(name)) {
+        pass_count = 3;
+      }
+    }
+    if (errno != 0) {
+      return make_errno_failure("{}: cannot list the directory", path_.string());
+    }
+  }
+  for (const auto& [known_name, known] : files_by_name_) {
+    if (known.listing_number != listing_count_) {
+      names.insert(known_name);
+    }
+  }
+  return {};
+}
+
+bool StampDirectory::add_registration(const std::string& name) {
+  const std::optional<std::uint64_t> writer_id = parse_registration_name(name);
+  // A notification can outlast its file.
+  if (struct stat status{}; !writer_id || registered_writers_.contains(*writer_id) ||
+                            (::lstat((path_ / name).c_str(), &status) != 0 && errno == ENOENT)) {
+    return false;
+  }
+  registered_writers_.insert(*writer_id);
+  changed_writers_.insert(*writer_id);
+  return true;
+}
+
+void StampDirectory::read_files(const Names& names) {
+  for (const std::string& name : names) {
+    remove_file(name);
+  }
+  for (const std::string& name : names) {
+    add_file(name);
+  }
+}
+
+void StampDirectory::remove_file(const std::string& name) {
+  if (const auto known = files_by_name_.extract(name)) {
+    const StampFileId& id = known.mapped().id;
+    previous_names_.emplace(id, known.key());
+    changed_writers_.insert(id.writer_id);
+    files_.erase(id);
+  }
+}
+
+void StampDirectory::add_file(const std::string& name) {
+  const Result<OpenedStampFile> opened = open_stamp_file(path_, name);
+  if (opened && !opened->descriptor.is_open()) {
+    return;
+  }
+  const bool has_header = opened && opened->header;
+  if (!has_header || !is_stamp_file_name(name)) {
+    polled_names_.insert(name);
+    if (is_hidden_stamp_name(name)) {
+      if (has_header) {
+        problems_.push_back(
+            fmt::format("{:?}: a stamp file's name must not start with a dot", name));
+      }
+    } else if (!is_stamp_file_name(name)) {
+      problems_.push_back(
+          fmt::format("{:?}: the name has a backslash or a control character", name));
+    } else if (!opened) {
+      problems_.push_back(fmt::format("{}: {}", name, opened.error().message));
     }
     return;
-  } else if (!is_stamp_file_name(name)) {
-    problems_.push_back(fmt::format("{:?}: the name has a backslash or a control character", name));
-    return;
-  } else if (const auto opened = open_stamp_file(path_, name); !opened) {
-    problems_.push_back(fmt::format("{}: {}", name, opened.error().message));
-    return;
-  } else if (!opened->header) {
-    is_scan_final_ = false;
-    return;
-  } else {
-    file = {opened->name, *opened->header};
   }
-  // A copy is shorter than a growing original, or else younger. A previous name has no file.
-  const auto read_rank = [this](const ListedFile& other) {
-    struct statx status {};
-    ::statx(AT_FDCWD, (path_ / other.name).c_str(), 0, STATX_SIZE | STATX_BTIME, &status);
-    return std::tuple(status.stx_size, -status.stx_btime.tv_sec, ~status.stx_btime.tv_nsec);
-  };
-  if (const auto [entry, is_new] = files_.emplace(file.get_id(), file); !is_new) {
-    is_scan_final_ = false;
-    entry->second = read_rank(file) > read_rank(entry->second) ? file : entry->second;
+  const ListedFile file{opened->name, *opened->header};
+  remove_file(file.name);
+  if (const auto other = files_.find(file.get_id()); other != files_.end()) {
+    // A copy is shorter than a growing original, or else younger. A previous name has no file.
+    const auto read_rank = [this](const ListedFile& ranked) {
+      struct statx status {};
+      ::statx(AT_FDCWD, (path_ / ranked.name).c_str(), 0, STATX_SIZE | STATX_BTIME, &status);
+      return std::tuple(status.stx_size, -status.stx_btime.tv_sec, ~status.stx_btime.tv_nsec);
+    };
+    polled_names_.insert({file.name, other->second.name});
+    if (read_rank(file) <= read_rank(other->second)) {
+      return;
+    }
+    remove_file(other->second.name);
   }
+  files_.emplace(file.get_id(), file);
+  files_by_name_[file.name] = {file.get_id(), file.header.file_number != FileHeader::kNoFileNumber};
+  changed_writers_.insert(file.header.writer_id);
 }
 
 }  // namespace curlew

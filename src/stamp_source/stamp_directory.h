@@ -5,10 +5,12 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <unordered_map>
 #include <vector>
 
 #include "platform/file_descriptor.h"
 #include "stamp_format/writer_record.h"
+#include "stamp_source/directory_watcher.h"
 #include "stamp_source/source_listing.h"
 
 namespace curlew {
@@ -91,10 +93,12 @@ class LocalStampFile {
 /// The stamp files of one directory on this host.
 class StampDirectory {
  public:
-  explicit StampDirectory(std::filesystem::path path) : path_(std::move(path)) {}
+  explicit StampDirectory(std::filesystem::path path,
+                          ChangeDetection detection = ChangeDetection::kPolling)
+      : path_(std::move(path)), watcher_(path_, detection) {}
 
-  /// Afterwards, get_files() has every file that existed throughout the call. Does little if the
-  /// directory has not changed.
+  /// Afterwards, get_files() has every file that existed throughout the call. With notifications,
+  /// it visits only the names that have changed.
   [[nodiscard]] Result<> scan_files();
 
   [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
@@ -106,6 +110,10 @@ class StampDirectory {
                                                                  std::uint64_t boot_key) const;
   /// Returns whether a scan since the last call has found a file under a new name.
   [[nodiscard]] bool take_rename_flag() { return std::exchange(has_renamed_file_, false); }
+  /// Returns the writers whose files or registration a scan since the last call has visited.
+  [[nodiscard]] std::set<std::uint64_t> take_changed_writers() {
+    return std::exchange(changed_writers_, {});
+  }
   /// Each of these writers locks its files, and created its first one before the scan.
   [[nodiscard]] const std::set<std::uint64_t>& get_registered_writers() const {
     return registered_writers_;
@@ -120,20 +128,43 @@ class StampDirectory {
   [[nodiscard]] const std::vector<std::string>& get_problems() const { return problems_; }
 
  private:
-  /// Returns the names of the stamp files, and updates `registered_writers_`.
-  Result<std::set<std::string>> list_names();
-  /// Adds the file to `files_` or to `problems_`.
-  void add_file(const std::string& name,
-                const std::map<std::string, stamp_format::FileHeader>& known);
+  struct NamedFile {
+    StampFileId id;
+    /// Only a rotated file's name is never reused, so polling reads its header once.
+    bool is_rotated = false;
+    /// Of the last listing that had the name.
+    std::uint64_t listing_number = 0;
+  };
+  using Names = std::set<std::string>;
+
+  /// Removes the reported changes from `changes_`, and returns the stamp files' names to read.
+  Result<Names> take_changed_names();
+  /// Adds the names that may differ from `files_` to `names`, and updates `registered_writers_`.
+  Result<> list_names(Names& names);
+  /// Returns whether `name` is that of a registration which was not yet known.
+  bool add_registration(const std::string& name);
+  /// Replaces what `files_` has under these names.
+  void read_files(const Names& names);
+  void remove_file(const std::string& name);
+  /// Adds the file, if it exists, to `files_`, or to `polled_names_` and possibly `problems_`.
+  void add_file(const std::string& name);
 
   std::filesystem::path path_;
+  DirectoryWatcher watcher_;
+  /// Those that no scan has applied yet.
+  DirectoryChanges changes_;
   std::map<StampFileId, ListedFile> files_;
+  /// Has the name of each element of `files_`.
+  std::unordered_map<std::string, NamedFile> files_by_name_;
+  /// Each scan reads these again: files with a problem, without a header, or with the same header.
+  Names polled_names_;
+  /// The names that the current scan has removed from `files_`, as they were before it.
+  std::map<StampFileId, std::string> previous_names_;
   std::set<std::uint64_t> registered_writers_;
+  std::set<std::uint64_t> changed_writers_;
   std::vector<std::string> problems_;
-  std::filesystem::file_time_type change_time_;
-  std::chrono::steady_clock::time_point change_seen_time_;
+  std::uint64_t listing_count_ = 0;
   bool has_renamed_file_ = false;
-  bool is_scan_final_ = false;  ///< It holds for as long as the directory has `change_time_`.
 };
 
 }  // namespace curlew

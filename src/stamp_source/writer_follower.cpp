@@ -42,6 +42,9 @@ Result<bool> WriterFollower::index_new_blocks(IndexUpdate& update) {
   if (std::exchange(position_.is_in_gap, false)) {
     update.add_gap({position_.watermark_ns, update.present_ns});
   }
+  if (update.remaining_entry_count <= 0 && !indexer_ && position_.state == State::kReading) {
+    return false;  // Each update of a backlog would otherwise open and sync every writer's file.
+  }
   uses_lock_ |= update.directory.get_registered_writers().contains(writer_id_);
   std::optional<RegistrationReader> registration;
   Step step = has_ended_for_good_ ? Step::kEnd : Step::kContinue;

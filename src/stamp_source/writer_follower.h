@@ -20,6 +20,10 @@ class WriterFollower {
   /// call continues at the same block.
   [[nodiscard]] Result<bool> index_new_blocks(IndexUpdate& update);
 
+  /// Returns false if the writer has not ended, or if its files could still grow.
+  [[nodiscard]] bool has_ended_for_good() const {
+    return has_ended_for_good_ || position_.state == WriterPosition::State::kClosed;
+  }
   [[nodiscard]] const WriterPosition& get_position() const { return position_; }
 
  private:

@@ -38,6 +38,8 @@ std::string read_whole_file(const fs::path& path) {
 
 class IndexFaultModelTest : public PublishedDirectory, public testing::WithParamInterface<int> {
  protected:
+  void run_model();
+
   struct ModelEvent {
     std::int64_t time_ns = 0;
     bool is_late = false;
@@ -341,7 +343,7 @@ class IndexFaultModelTest : public PublishedDirectory, public testing::WithParam
   std::vector<ModelSlice> slices_;
 };
 
-TEST_P(IndexFaultModelTest, CompleteSlicesHaveEveryConfirmedEventAndGapsHaveACause) {
+void IndexFaultModelTest::run_model() {
   update_slices();
   for (int step = 0; step < 400 && !HasFailure(); ++step) {
     run_step();
@@ -363,6 +365,14 @@ TEST_P(IndexFaultModelTest, CompleteSlicesHaveEveryConfirmedEventAndGapsHaveACau
     ASSERT_TRUE(slices_[index].is_complete || faults_ == FaultSet::kLosses)
         << "the slice " << index << " has a gap; losses: " << describe_losses(get_slice(index));
   }
+}
+
+TEST_P(IndexFaultModelTest, CompleteSlicesHaveEveryConfirmedEventAndGapsHaveACause) { run_model(); }
+
+TEST_P(IndexFaultModelTest, HoldsWithoutNotifications) {
+  change_detection_ = ChangeDetection::kPolling;
+  restart_publisher();
+  run_model();
 }
 
 int get_seed_count() {

@@ -72,7 +72,8 @@ class PublishedDirectory : public testing::Test {
   void restart_publisher(std::int64_t start_ns = kStartNs) {
     publisher_.reset();
     publisher_ =
-        StampPublisher::open(get_path(), {start_ns, 0, stamp_format::compute_boot_key(boot_id_)})
+        StampPublisher::open(
+            get_path(), {start_ns, 0, stamp_format::compute_boot_key(boot_id_), change_detection_})
             .value();
   }
 
@@ -125,6 +126,7 @@ class PublishedDirectory : public testing::Test {
   }
 
   BootId boot_id_ = kFirstBootId;
+  ChangeDetection change_detection_ = ChangeDetection::kNotifications;
   stamp_format::ReferencePoint host_reference_;
   TemporaryDirectory directory_;
   std::unique_ptr<StampPublisher> publisher_;

@@ -1,0 +1,143 @@
+#include "stamp_source/follower_set.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace curlew {
+namespace {
+
+/// In each update.
+constexpr std::size_t kMaxPolledWriterCount = 16;
+
+bool has_repairable_loss(const StampIndex& index, std::uint64_t writer_id) {
+  return std::ranges::any_of(index.losses, [writer_id](const ListedLoss& loss) {
+    return loss.file_id.writer_id == writer_id && loss.begin_offset != 0;
+  });
+}
+
+}  // namespace
+
+FollowerSet::FollowerSet(IndexCheckpoint checkpoint)
+    : checkpoint_(std::move(checkpoint)), is_checkpoint_changed_(false), is_reindexing_(false) {
+  for (const auto& [writer_id, position] : checkpoint_.writers) {
+    followers_.try_emplace(writer_id, writer_id, position);
+    active_writers_.insert(writer_id);
+  }
+}
+
+std::int64_t FollowerSet::follow_writers(IndexUpdate& update) {
+  std::int64_t watermark_ns = update.host_watermark_ns;
+  const auto hold_watermark = [&](const std::string& cause) {
+    watermark_ns = stamp_format::kNoTimeNs;
+    update.warnings.push_back(cause + ", so the watermark cannot advance");
+  };
+  std::ranges::for_each(update.directory.get_problems(), hold_watermark);
+  activate_changed_writers(update);
+  activate_polled_writers();
+  // The writer that is furthest behind comes first, so that a backlog advances evenly.
+  std::vector<std::pair<std::int64_t, std::uint64_t>> order;
+  order.reserve(active_writers_.size());
+  for (const std::uint64_t writer_id : active_writers_) {
+    order.emplace_back(followers_.at(writer_id).get_position().watermark_ns, writer_id);
+  }
+  std::ranges::sort(order);
+  for (const auto& [previous_ns, writer_id] : order) {
+    WriterFollower& follower = followers_.at(writer_id);
+    polled_writers_.erase(writer_id);
+    if (const Result<bool> has_ended = follower.index_new_blocks(update); !has_ended) {
+      hold_watermark(fmt::format("writer {:016x}: {}", writer_id, has_ended.error().message));
+    } else if (!*has_ended) {
+      const std::int64_t writer_ns = follower.get_position().watermark_ns;
+      watermark_ns = std::min(watermark_ns, writer_ns);
+      std::int64_t& max_ns = update.index.boots.back().max_writer_watermark_ns;
+      max_ns = std::max(max_ns > update.max_watermark_ns ? writer_ns : max_ns,
+                        round_watermark(writer_ns));
+    } else if (update.directory.find_file_from({writer_id, 0}) != nullptr) {
+      active_writers_.erase(writer_id);
+      if (!follower.has_ended_for_good()) {
+        polled_writers_.insert(writer_id);
+      }
+    } else if (!has_repairable_loss(update.index, writer_id)) {
+      writers_without_files_.push_back(writer_id);
+    }
+    record_position(writer_id, follower.get_position());
+  }
+  return watermark_ns;
+}
+
+void FollowerSet::remove_writers_without_files(StampDirectory& directory) {
+  for (const std::uint64_t writer_id : std::exchange(writers_without_files_, {})) {
+    if (directory.remove_registration(writer_id)) {
+      followers_.erase(writer_id);
+      active_writers_.erase(writer_id);
+      checkpoint_.writers.erase(writer_id);
+      is_checkpoint_changed_ = true;
+    }
+  }
+}
+
+Result<> FollowerSet::save_checkpoint(IndexStore& store, bool saves_any_change) {
+  if (is_checkpoint_due_ || (saves_any_change && is_checkpoint_changed_)) {
+    CURLEW_RETURN_IF_ERROR(store.save_checkpoint(checkpoint_));
+    is_checkpoint_due_ = is_checkpoint_changed_ = false;
+  }
+  return {};
+}
+
+void FollowerSet::activate_changed_writers(const IndexUpdate& update) {
+  StampDirectory& directory = update.directory;
+  std::set<std::uint64_t> writer_ids = directory.take_changed_writers();
+  if (is_reindexing_) {
+    for (const auto& [id, file] : directory.get_files()) {
+      writer_ids.insert(id.writer_id);
+    }
+    writer_ids.insert(directory.get_registered_writers().begin(),
+                      directory.get_registered_writers().end());
+  }
+  if (new_writer_watermark_ns_ > update.max_watermark_ns) {
+    new_writer_watermark_ns_ = stamp_format::kNoTimeNs;
+  }
+  const std::int64_t published_ns = update.index.watermark_ns;
+  for (const std::uint64_t writer_id : writer_ids) {
+    if (!followers_.contains(writer_id)) {
+      if (directory.find_file_from({writer_id, 0}) == nullptr &&
+          !directory.get_registered_writers().contains(writer_id)) {
+        continue;
+      }
+      // With the published watermark, overlapping new writers would hold it forever.
+      WriterPosition start{.watermark_ns = std::max(published_ns, new_writer_watermark_ns_)};
+      // A registration is removed only with the writer's position.
+      if (is_reindexing_ || !directory.has_original_registration(writer_id)) {
+        start.reindexed_end_ns =
+            published_ns != stamp_format::kNoTimeNs ? published_ns : update.host_watermark_ns;
+      }
+      followers_.try_emplace(writer_id, writer_id, start);
+    }
+    active_writers_.insert(writer_id);
+  }
+  is_reindexing_ = false;
+  // An unreadable file may be of a writer that is older than this update.
+  if (directory.get_problems().empty()) {
+    new_writer_watermark_ns_ = std::max(new_writer_watermark_ns_, update.host_watermark_ns);
+  }
+}
+
+void FollowerSet::activate_polled_writers() {
+  auto next = polled_writers_.upper_bound(last_polled_writer_);
+  for (std::size_t count = std::min(kMaxPolledWriterCount, polled_writers_.size()); count > 0;
+       --count) {
+    next = next != polled_writers_.end() ? next : polled_writers_.begin();
+    last_polled_writer_ = *next++;
+    active_writers_.insert(last_polled_writer_);
+  }
+}
+
+void FollowerSet::record_position(std::uint64_t writer_id, const WriterPosition& position) {
+  const auto [entry, is_new] = checkpoint_.writers.try_emplace(writer_id, position);
+  WriterPosition& recorded = entry->second;
+  is_checkpoint_due_ |=
+      is_new || recorded.state != position.state || recorded.file_index != position.file_index;
+  is_checkpoint_changed_ |= std::exchange(recorded, position) != position;
+}
+
+}  // namespace curlew
