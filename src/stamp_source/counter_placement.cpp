@@ -1,7 +1,5 @@
 #include "stamp_source/counter_placement.h"
 
-#include <ranges>
-
 #include "platform/posix_file_system.h"
 #include "stamp_writer/sidecar_files.h"
 
@@ -13,9 +11,25 @@ using stamp_format::Placement;
 
 namespace {
 
-bool is_of_same_boot(const stamp_format::FileHeader& other, const stamp_format::FileHeader& own) {
-  return other.boot_id == own.boot_id && own.boot_id != decltype(own.boot_id){} &&
-         other.host_name == own.host_name;
+/// Returns the files of the same writer as `own` or, without `needs_same_writer`, of its boot.
+std::vector<const ListedFile*> list_related_files(const StampDirectory& directory,
+                                                  const stamp_format::FileHeader& own,
+                                                  bool needs_same_writer) {
+  std::vector<const ListedFile*> related;
+  const auto& files = directory.get_files();
+  if (needs_same_writer) {
+    for (auto entry = files.lower_bound({own.writer_id, 0});
+         entry != files.end() && entry->first.writer_id == own.writer_id; ++entry) {
+      related.push_back(&entry->second);
+    }
+  } else if (own.boot_id != decltype(own.boot_id){}) {
+    for (const auto& [id, file] : files) {
+      if (file.header.boot_id == own.boot_id && file.header.host_name == own.host_name) {
+        related.push_back(&file);
+      }
+    }
+  }
+  return related;
 }
 
 /// Chooses the writer's first estimate, or else the first of its boot, as the batch merge does.
@@ -25,15 +39,9 @@ Result<Placement> choose_placement(const IndexUpdate& update, const stamp_format
   for (const bool is_own_pass : {true, false}) {
     stamp_format::ReferencePoint first;
     bool is_pending = false;
-    const auto& files = update.directory.get_files();
-    for (const auto& [id, listed] :
-         is_own_pass ? std::ranges::subrange(files.lower_bound({own.writer_id, 0}),
-                                             files.upper_bound({own.writer_id, UINT64_MAX}))
-                     : std::ranges::subrange(files.begin(), files.end())) {
-      if (!is_own_pass && !is_of_same_boot(listed.header, own)) {
-        continue;
-      }
-      CURLEW_ASSIGN_OR_RETURN(auto file, LocalStampFile::open(update.directory.get_path(), listed));
+    for (const ListedFile* listed : list_related_files(update.directory, own, is_own_pass)) {
+      CURLEW_ASSIGN_OR_RETURN(auto file,
+                              LocalStampFile::open(update.directory.get_path(), *listed));
       if (!file) {
         continue;
       }
