@@ -18,6 +18,8 @@ constexpr std::size_t kMinRadixSortSize = 128;
 
 /// Fewer requests take under a millisecond, which four barriers would not shorten.
 constexpr std::size_t kMinParallelRequestCount = 30'000;
+/// Reporting a wait to its host misses the cache twice, which costs more than the other steps.
+constexpr double kMinParallelWaitCount = 1000;
 
 /// Serving fewer requests costs less than the two copies of the queue.
 constexpr std::size_t kMinSpeculativeSize = 256;
@@ -96,10 +98,13 @@ void FleetQueues::resolve_epoch(WorkerPool& workers, const WaitHandler& handle_w
         record_demands(index);
         join_slices(servers_[index]);
       });
-  pool.run_tasks(servers_.size() * slice_count_, [&](std::size_t index,
-                                                     std::size_t /*worker_index*/) {
-    report_waits(servers_[index % servers_.size()].slices[index / servers_.size()], handle_wait);
-  });
+  const double wait_count = get_delayed_share() * static_cast<double>(request_count_);
+  (wait_count < kMinParallelWaitCount ? pool : workers)
+      .run_tasks(servers_.size() * slice_count_,
+                 [&](std::size_t index, std::size_t /*worker_index*/) {
+                   report_waits(servers_[index % servers_.size()].slices[index / servers_.size()],
+                                handle_wait);
+                 });
   for (Batch& batch : batches_) {
     batch.keys.clear();
   }

@@ -21,6 +21,15 @@ void run_reported_epoch(SimulatedFleet& fleet, const SimulationOptions& options,
   }
 }
 
+/// Returns a heap for a run without a snapshot, or null for malloc. It has huge pages, and
+/// allocates faster. The caller's callbacks could allocate blocks that outlive it.
+std::unique_ptr<SnapshotHeap> create_unsaved_heap(const SimulationOptions& options) {
+  if (options.configure_host || !options.observers.empty()) {
+    return nullptr;
+  }
+  return SnapshotHeap::create_heap(0).value_or(nullptr);
+}
+
 /// Returns a fleet without workers at the end of `plan`.
 std::unique_ptr<SimulatedFleet> compute_warm_fleet(const WarmupPlan& plan,
                                                    const RunDescription& run,
@@ -43,7 +52,8 @@ void run_simulation(const sim::Scenario& scenario, const RunDescription& run,
                     const std::function<void(const Tally&)>& submit_batch) {
   const WarmupPlan plan = options.defers_events ? plan_warmup(scenario) : WarmupPlan{scenario};
   const auto snapshot = WarmupSnapshot::open_snapshot(plan, options, run.estimator);
-  SnapshotHeap* const heap = snapshot ? &snapshot->get_heap() : nullptr;
+  const auto unsaved_heap = snapshot ? nullptr : create_unsaved_heap(options);
+  SnapshotHeap* const heap = snapshot ? &snapshot->get_heap() : unsaved_heap.get();
   std::unique_ptr<SimulatedFleet> fleet = snapshot ? snapshot->load_fleet() : nullptr;
   if (!fleet) {
     {
