@@ -1,7 +1,11 @@
-# Many stamp files stall a publisher's watermark (open)
+# Many stamp files stalled a publisher's watermark
 
-- **Found by** a model tester of 0.6.0.
-- **Shows as** a publisher that takes a whole core, and slices that are sealed without its host, at 150,000 files.
-- **Cause.** Each change of the directory lists all names again, and each update visits every file.
-- **Fix.** None has been tried.
-- **Test.** None: the symptom is a delay, which depends on the machine's load.
+**Found by:** a model tester of 0.6.0.
+
+**Symptom:** With 150,000 kept files, the publisher took a whole core, and slices were sealed without its host. 10,000 finished writers took 0.3 cores.
+
+**Cause:** Each change of the directory listed all names again, and each update visited every file and sorted every writer.
+
+**Fix:** The publisher visits only open and changed files. See [the publisher's cost](publisher-cost.md).
+
+**Test:** `ReadsNoFinishedFileAndListsNoNames`.

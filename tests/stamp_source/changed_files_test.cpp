@@ -72,15 +72,19 @@ std::vector<std::string> describe_new_directory(const fs::path& path) {
   return describe_directory(directory);
 }
 
-class ChangedFilesTest : public PublishedDirectory {};
+class ChangedFilesTest : public PublishedDirectory {
+ protected:
+  void SetUp() override {
+    DirectoryWatcher watcher(get_path(), ChangeDetection::kNotifications);
+    DirectoryChanges changes;
+    watcher.collect_changes(changes);
+    if (!watcher.has_notifications()) {
+      GTEST_SKIP() << get_path() << " has no notifications";
+    }
+  }
+};
 
 TEST_F(ChangedFilesTest, ReadsNoFinishedFileAndListsNoNames) {
-  DirectoryWatcher watcher(get_path(), ChangeDetection::kNotifications);
-  DirectoryChanges changes;
-  watcher.collect_changes(changes);
-  if (!watcher.has_notifications()) {
-    GTEST_SKIP() << get_path() << " has no notifications";
-  }
   write_closed_file(get_path("closed.stamps"), 0);
   {
     ManualWriter killed(get_path("killed.stamps"));
@@ -132,7 +136,7 @@ TEST_F(ChangedFilesTest, RemovesRegistrationOfFinishedWriterAfterQueueOverflow) 
   EXPECT_EQ(count_registrations(), 0);
 }
 
-TEST(StampDirectoryTest, FindsReplacedRotatedFileAfterQueueOverflow) {
+TEST_F(ChangedFilesTest, FindsReplacedRotatedFileAfterQueueOverflow) {
   const TemporaryDirectory first;
   const TemporaryDirectory second;
   write_closed_file(first.get_path() / "feed.stamps", 0, 1 << 20);
@@ -163,7 +167,7 @@ TEST(StampDirectoryTest, FollowsPathToAnotherDirectory) {
   EXPECT_FALSE(directory.scan_files());
 }
 
-TEST(StampDirectoryTest, EqualsNewScanAfterRandomChanges) {
+TEST_F(ChangedFilesTest, EqualsNewScanAfterRandomChanges) {
   const TemporaryDirectory root;
   const fs::path& path = root.get_path();
   const std::array names{"a.stamps",  "b.stamps",   "c.stamps", "d.stamps",
