@@ -35,13 +35,17 @@ void warn_of_failure(IndexUpdate& update, std::uint64_t writer_id) {
 
 }  // namespace
 
-Result<bool> WriterFollower::index_new_blocks(IndexUpdate& update) {
+void WriterFollower::correct_position(IndexUpdate& update) {
   if (position_.watermark_ns > update.max_watermark_ns) {
     position_.watermark_ns = update.index.watermark_ns;
   }
   if (std::exchange(position_.is_in_gap, false)) {
     update.add_gap({position_.watermark_ns, update.present_ns});
   }
+}
+
+Result<bool> WriterFollower::index_new_blocks(IndexUpdate& update) {
+  correct_position(update);
   if (update.remaining_entry_count <= 0 && !indexer_ && position_.state == State::kReading) {
     return false;  // Each update of a backlog would otherwise open and sync every writer's file.
   }

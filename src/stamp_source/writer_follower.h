@@ -34,6 +34,8 @@ class WriterFollower {
     return update.directory.find_file_from({writer_id_, position_.file_index + 1});
   }
 
+  /// Lowers a watermark in the future, and lists the gap of a checkpoint of version 1.
+  void correct_position(IndexUpdate& update);
   /// Makes `indexer_` follow the directory's file with the position's index.
   Result<> open_file(const IndexUpdate& update);
   /// Returns whether the current file is indexed to its final size.
