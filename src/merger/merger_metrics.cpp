@@ -39,25 +39,22 @@ void add_merger_metrics(const SliceScheduler& scheduler, const MergerCounters& c
   list.add_sample("stream_sources", "Sources in the sources file", sources.size());
   std::size_t missing_count = 0;
   for (std::size_t index = 0; index < sources.size(); ++index) {
-    if (const auto& ranges = scheduler.get_sources()[index].waiting_slices.get_ranges();
-        !ranges.empty()) {
+    if (const SourceProgress& source = scheduler.get_sources()[index];
+        source.has_waiting_slices()) {
       ++missing_count;
       list.add_sample("stream_source_missing_seconds",
                       "Age of the oldest slice that waits for the source; absent if none does",
-                      get_age(ranges.begin()->first), {{"source", sources[index].name}});
+                      get_age(source.find_first_waiting_slice()),
+                      {{"source", sources[index].name}});
     }
   }
   list.add_sample("stream_missing_sources", "Sources for which a stored slice waits",
                   missing_count);
-  list.add_sample("stream_unreachable_sources", "Sources whose last listing failed",
-                  std::ranges::count(scheduler.get_sources(), false,
-                                     &SliceScheduler::SourceProgress::is_reachable));
-  std::size_t unavailable_count = 0;
-  for (std::size_t index = 0; index < options.merger_count; ++index) {
-    unavailable_count += scheduler.is_available(index) ? 0 : 1;
-  }
+  list.add_sample(
+      "stream_unreachable_sources", "Sources whose last listing failed",
+      std::ranges::count(scheduler.get_sources(), false, &SourceProgress::is_reachable));
   list.add_sample("stream_unavailable_mergers", "Peers whose slices are taken over",
-                  unavailable_count);
+                  scheduler.get_peers().list_unavailable_mergers().size());
   for (const auto& [kind, name] : {std::pair{JobKind::kNew, "new"},
                                    {JobKind::kRevision, "revision"},
                                    {JobKind::kCheck, "check"}}) {

@@ -24,7 +24,7 @@ struct MergerOptions {
   std::int64_t accepted_reboot_end_ns = 0;  ///< As in SourceTable.
   Duration seal_timeout = std::chrono::milliseconds{1500};
   Duration source_timeout = std::chrono::seconds{1};
-  Duration takeover_timeout = std::chrono::seconds{3};
+  Duration takeover_timeout = std::chrono::milliseconds{1500};
   std::uint32_t thread_count = 1;
   std::size_t max_memory_size = 0;
   HttpCredentials credentials;

@@ -70,7 +70,7 @@ struct MergerStatus {
   /// It has started, or left to others, each of its new slices before this one.
   std::int64_t next_unstarted_slice = 0;
   bool is_accepting = false;         ///< It would start another new slice at once.
-  std::uint64_t stored_count = 0;    ///< The new slices that it has stored in this run.
+  std::uint64_t stored_count = 0;    ///< The revisions that it has stored in this run.
   std::uint64_t progress_count = 0;  ///< Rises while a merge writes output.
   std::vector<RunningSlice> running_slices;
   std::vector<DelegatedSlice> delegated_slices;

@@ -2,7 +2,37 @@
 
 #include <algorithm>
 
+#include "common/field_codec.h"
+
 namespace curlew {
+namespace {
+
+/// Hashes what decides which sources a slice needs, and which mergers hold it.
+std::uint64_t compute_configuration_id(const StreamSettings& settings,
+                                       const SchedulerOptions& options) {
+  Bytes bytes;
+  ByteWriter writer(bytes);
+  FieldEncoder<> encoder{writer};
+  encoder(options.grid.length_ns, options.merger_index, options.merger_count, options.copy_count,
+          settings.table.accepted_reboot_end_ns, std::uint64_t{settings.sources.size()});
+  for (const StreamSource& line : settings.sources) {
+    encoder(line.name, line.lifetime.begin_ns, line.lifetime.end_ns);
+  }
+  for (const SourceRecord& record : settings.table.records) {
+    encoder(record.name, record.edit_number, record.is_retired, record.line_lifetime.begin_ns,
+            record.line_lifetime.end_ns, std::uint64_t{record.lifetimes.size()},
+            std::uint64_t{record.rollbacks.size()});
+    for (const StreamInterval& lifetime : record.lifetimes) {
+      encoder(lifetime.begin_ns, lifetime.end_ns);
+    }
+    for (const IndexPosition& rollback : record.rollbacks) {
+      encoder(rollback.watermark_ns, rollback.index_id);
+    }
+  }
+  return std::hash<std::string_view>{}(view_as_text(bytes));
+}
+
+}  // namespace
 
 Result<SettingsTracker> SettingsTracker::start_run(const MergerStart& start,
                                                    std::span<const StreamSettings> peer_settings) {
@@ -99,6 +129,22 @@ void SettingsTracker::update_scheduler(SliceScheduler& scheduler) {
     settings_.is_refilling = false;
     ++change_count_;
   }
+}
+
+void SettingsTracker::resume_scheduler(SliceScheduler& scheduler,
+                                       const SchedulerCheckpoint& checkpoint) const {
+  if (checkpoint.configuration_id == compute_configuration_id(settings_, scheduler.get_options()) &&
+      checkpoint.sources.size() == settings_.sources.size() &&
+      checkpoint.peers.size() == scheduler.get_options().merger_count) {
+    scheduler.resume_run(checkpoint);
+  }
+}
+
+SchedulerCheckpoint SettingsTracker::make_checkpoint(SliceScheduler& scheduler) {
+  update_scheduler(scheduler);
+  SchedulerCheckpoint checkpoint = scheduler.make_checkpoint();
+  checkpoint.configuration_id = compute_configuration_id(settings_, scheduler.get_options());
+  return checkpoint;
 }
 
 }  // namespace curlew

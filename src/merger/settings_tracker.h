@@ -37,6 +37,9 @@ class SettingsTracker {
   /// Passes on the changes since the last call, and learns from `scheduler` when a refill has
   /// ended.
   void update_scheduler(SliceScheduler& scheduler);
+  /// Does nothing if `checkpoint` was made with other settings. Precedes update_scheduler().
+  void resume_scheduler(SliceScheduler& scheduler, const SchedulerCheckpoint& checkpoint) const;
+  [[nodiscard]] SchedulerCheckpoint make_checkpoint(SliceScheduler& scheduler);
 
   [[nodiscard]] const StreamSettings& get_settings() const { return settings_; }
   /// Rises with each change of the settings.

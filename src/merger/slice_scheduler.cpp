@@ -2,38 +2,19 @@
 
 #include <algorithm>
 
-#include "merger/slice_membership.h"
-
 namespace curlew {
 namespace {
 
-constexpr std::int64_t kSecondNs = 1'000'000'000;
-constexpr std::int64_t kMaxTimeStepNs = kSecondNs / 2;
-constexpr std::int64_t kMinRetryDelayNs = kSecondNs / 4;
-constexpr std::int64_t kMaxRetryDelayNs = 8 * kSecondNs;
-constexpr std::int64_t kPeerRetryDelayNs = 2 * kSecondNs;
-constexpr std::int64_t kMaxPartialRetryDelayNs = 300 * kSecondNs;
-constexpr std::int64_t kIdlePollIntervalNs = 3 * kSecondNs;
-constexpr std::int64_t kBusyPollIntervalNs = 15 * kSecondNs;
-constexpr std::int64_t kMinPollIntervalNs = kSecondNs / 4;
-constexpr std::int64_t kMaxWaitingPollRate = 1000;  ///< Listings a second.
+constexpr std::int64_t kMaxTimeStepNs = 500'000'000;
+constexpr std::int64_t kPeerRetryDelayNs = 2'000'000'000;
 /// A slice that is older than this at the start of its job is late. It exceeds a takeover's delay.
-constexpr std::int64_t kMaxLiveAgeNs = 4 * kSecondNs;
-/// A source is catching up while slices wait for it, and its watermark has risen within this time.
-constexpr std::int64_t kMaxAdvanceIntervalNs = 8 * kSecondNs;
-/// A source that lags by more than this, or than half of the retention, defers no revision.
-constexpr std::int64_t kMaxDeferralNs = 300 * kSecondNs;
-/// A peer that has heartbeats loses its slices after this many takeover timeouts without progress.
-constexpr std::int64_t kStallTimeoutFactor = 5;
+constexpr std::int64_t kMaxLiveAgeNs = 4'000'000'000;
+/// Between repairs while several new slices are running, as just after a takeover.
+constexpr std::int64_t kBusyRepairIntervalNs = 500'000'000;
+/// While new slices wait.
+constexpr std::size_t kMaxBusyCopyJobCount = 2;
 
 }  // namespace
-
-std::uint32_t get_preferred_merger(std::int64_t slice_index, std::uint32_t rank,
-                                   std::uint32_t merger_count) {
-  const std::int64_t offset =
-      rank == 0 ? 0 : 1 + (slice_index / merger_count + rank - 1) % (merger_count - 1);
-  return static_cast<std::uint32_t>((slice_index + offset) % merger_count);
-}
 
 SliceScheduler::SliceScheduler(const SchedulerOptions& options, std::size_t source_count)
     : options_(options),
@@ -42,373 +23,212 @@ SliceScheduler::SliceScheduler(const SchedulerOptions& options, std::size_t sour
               .merger_count = options.merger_count,
               .run_id = options.run_id,
               .first_slice = options.slices.begin,
-              .copy_count = options.copy_count},
-      peers_(options.merger_count),
-      sources_(source_count) {}
+              .copy_count = options.copy_count,
+              .retention_ns = options.retention_ns},
+      queues_(options.merger_count, options.slices.begin),
+      peers_(options),
+      sources_(options, source_count),
+      router_(options),
+      background_kinds_(queues_.list_kinds()) {
+  std::erase(background_kinds_, QueueKind::kNew);
+}
 
 void SliceScheduler::set_table(std::shared_ptr<const SourceTable> table, bool has_new_edit) {
   table_ = std::move(table);
   if (has_new_edit) {
     ++edit_count_;
-    get_queue(JobKind::kCheck).insert_range(get_released_slices());
     // The checks find the slices that still wait.
-    unlisted_slices_.erase_range({0, kStreamLimit});
-    for (SourceProgress& source : sources_) {
-      source.waiting_slices.erase_range({0, kStreamLimit});
-    }
+    queues_.add_all_slices(QueueKind::kCheck);
+    unlisted_slices_.clear();
+    sources_.clear_waiting_slices();
   }
-}
-
-void SliceScheduler::set_source_end(std::size_t source_index, std::int64_t end_ns) {
-  sources_[source_index].end_ns = end_ns;
 }
 
 void SliceScheduler::withhold_slices(std::int64_t end_slice) {
   if (const std::int64_t previous_end = std::exchange(withheld_end_, end_slice);
       end_slice < previous_end && now_ns_) {
-    get_queue(JobKind::kNew).insert_range({start_slice_, std::min(previous_end, released_end_)});
-    get_queue(JobKind::kCheck).insert_range(get_released_slices());
+    queues_.add_range(QueueKind::kNew, {start_slice_, previous_end});
+    queues_.add_all_slices(QueueKind::kCheck);
   }
 }
 
-std::int64_t SliceScheduler::examine_watermarks(std::int64_t now_ns) {
-  std::int64_t max_watermark_ns = options_.grid.get_interval(status_.first_slice).begin_ns;
-  std::vector<std::int64_t> watermarks_ns;
-  for (const SourceProgress& source : sources_) {
-    if (source.listing && source.listing->watermark_ns > 0) {
-      max_watermark_ns = std::clamp(source.listing->watermark_ns, max_watermark_ns, kStreamLimit);
-      // The server of a removed host may keep serving its last listing.
-      if (source.is_reachable && source.end_ns > now_ns && options_.retention_ns != kStreamLimit) {
-        watermarks_ns.push_back(source.listing->watermark_ns);
-      }
-    }
-  }
-  if (!watermarks_ns.empty()) {
-    const auto median = watermarks_ns.begin() + std::ssize(watermarks_ns) / 2;
-    std::ranges::nth_element(watermarks_ns, median);
-    first_retained_slice_ =
-        std::max(first_retained_slice_,
-                 options_.grid.get_slice_index(std::min(now_ns, *median) - options_.retention_ns));
-  }
-  return max_watermark_ns;
-}
-
-SliceRange SliceScheduler::get_released_slices() const {
-  return {status_.first_slice, released_end_};
-}
-
-std::int64_t SliceScheduler::count_recent_slices() const {
-  return 2 * options_.takeover_timeout_ns / options_.grid.length_ns + 1;
+void SliceScheduler::set_first_slice(std::int64_t slice) {
+  const std::int64_t previous_slice = std::exchange(status_.first_slice, slice);
+  queues_.set_first_slice(slice);
+  queues_.add_range(QueueKind::kCheck, {slice, previous_slice});
 }
 
 void SliceScheduler::begin_run() {
   // While this merger was down, its peers have taken over its slices, except the most recent ones.
-  std::optional<std::int64_t> peer_slice;
-  for (const Peer& peer : peers_) {
-    if (peer.status) {
-      peer_slice = std::min(peer_slice.value_or(kStreamLimit), peer.status->next_slice);
-    }
+  const std::int64_t peer_slice = peers_.find_min_next_slice().value_or(0);
+  start_slice_ = std::min(
+      options_.slices.end,
+      std::max({status_.first_slice, options_.resumed_slice, queues_.get_released_slices().end,
+                peer_slice - options_.count_recent_slices()}));
+  queues_.release_slices(QueueKind::kCheck, start_slice_);
+}
+
+void SliceScheduler::release_due_slices(std::int64_t now_ns) {
+  const SliceGrid& grid = options_.grid;
+  const std::int64_t max_watermark_ns =
+      std::max(sources_.find_max_watermark(), grid.get_interval(status_.first_slice).begin_ns);
+  if (const auto median_ns = options_.retention_ns != kStreamLimit
+                                 ? sources_.find_median_watermark(now_ns)
+                                 : std::nullopt) {
+    first_retained_slice_ =
+        std::max(first_retained_slice_,
+                 grid.get_slice_index(std::min(now_ns, *median_ns) - options_.retention_ns));
+    set_first_slice(std::max(status_.first_slice, first_retained_slice_));
   }
-  start_slice_ =
-      std::min(options_.slices.end, std::max({status_.first_slice, options_.resumed_slice,
-                                              peer_slice.value_or(0) - count_recent_slices()}));
-  released_end_ = start_slice_;
-  get_queue(JobKind::kCheck).insert_range(get_released_slices());
+  const std::int64_t due_ns =
+      std::min(now_ns - options_.start_delay_ns, max_watermark_ns + kMaxClockLeadNs);
+  queues_.release_slices(
+      QueueKind::kNew, std::min(grid.get_slice_index(due_ns - due_ns % options_.watermark_step_ns),
+                                options_.slices.end));
+}
+
+PeerTracker::OwnProgress SliceScheduler::get_own_progress() const {
+  const auto* first_job = queues_.find_first_new_job();
+  return {.next_slice = std::min(get_next_unstarted_slice(),
+                                 first_job != nullptr ? first_job->first : kStreamLimit),
+          .first_new_slice = std::max(start_slice_, router_.get_skipped_end()),
+          .job_duration_ns =
+              std::max(new_job_duration_ns_,
+                       first_job != nullptr ? elapsed_ns_ - first_job->second.start_time_ns : 0)};
 }
 
 void SliceScheduler::advance_time(std::int64_t now_ns) {
-  const SliceGrid& grid = options_.grid;
   if (!now_ns_) {
     begin_run();
   }
   elapsed_ns_ += std::clamp<std::int64_t>(now_ns - now_ns_.value_or(now_ns), 0, kMaxTimeStepNs);
   now_ns_ = now_ns;
-  const std::int64_t max_watermark_ns = examine_watermarks(now_ns);
-  status_.first_slice = std::max(status_.first_slice, first_retained_slice_);
-  const std::int64_t due_ns =
-      std::min(now_ns - options_.start_delay_ns, max_watermark_ns + kMaxClockLeadNs);
-  const std::int64_t due_end = std::min(
-      grid.get_slice_index(due_ns - due_ns % options_.watermark_step_ns), options_.slices.end);
-  get_queue(JobKind::kNew).insert_range({released_end_, due_end});
-  released_end_ = std::max(released_end_, due_end);
-  update_availability();
-  first_deferred_slice_ = find_first_deferred_slice();
+  release_due_slices(now_ns);
+  peers_.update_availability(get_own_progress(), elapsed_ns_, queues_);
+  router_.reclaim_slices(peers_, elapsed_ns_, queues_);
+  std::ignore = route_new_slices();
+  sources_.advance_time(now_ns, elapsed_ns_, queues_);
   unlisted_slices_.erase_range({0, status_.first_slice});
-  for (SourceProgress& source : sources_) {
-    if (!source.waiting_slices.is_empty()) {
-      release_waiting_slices(source, now_ns);
-    }
-  }
   if (elapsed_ns_ >= retry_time_ns_) {
-    retried_slices_.move_prefix(kStreamLimit, get_queue(JobKind::kCheck));
+    retried_slices_.move_prefix(kStreamLimit, queues_.get_queue(QueueKind::kCheck));
     retry_time_ns_ = elapsed_ns_ + kPeerRetryDelayNs;
-  }
-}
-
-std::int64_t SliceScheduler::find_first_deferred_slice() const {
-  const std::int64_t max_lag_ns = std::min(kMaxDeferralNs, options_.retention_ns / 2);
-  std::int64_t watermark_ns = kStreamLimit;
-  for (const SourceProgress& source : sources_) {
-    if (!source.waiting_slices.is_empty() &&
-        elapsed_ns_ - source.advance_time_ns < kMaxAdvanceIntervalNs &&
-        source.listing->watermark_ns > *now_ns_ - max_lag_ns) {
-      watermark_ns = std::min(watermark_ns, source.listing->watermark_ns);
-    }
-  }
-  return options_.grid.get_slice_index(watermark_ns);
-}
-
-void SliceScheduler::update_availability() {
-  const std::int64_t own_next_slice = get_next_slice();
-  for (std::size_t index = 0; index < peers_.size(); ++index) {
-    Peer& peer = peers_[index];
-    const std::int64_t next_slice = peer.status ? peer.status->next_slice : start_slice_;
-    if (next_slice >= own_next_slice) {
-      peer.progress_time_ns = elapsed_ns_;
-    }
-    const bool is_available =
-        index == options_.merger_index ||
-        (elapsed_ns_ - peer.heartbeat_time_ns <= options_.takeover_timeout_ns &&
-         elapsed_ns_ - peer.progress_time_ns <= kStallTimeoutFactor * options_.takeover_timeout_ns);
-    if (std::exchange(peer.is_available, is_available) != is_available) {
-      get_queue(JobKind::kCheck).insert_range(get_released_slices());
-      if (!is_available) {
-        // Its latest slices may have no copy yet, and readers wait for them first.
-        get_queue(JobKind::kNew)
-            .insert_range(
-                {std::max(next_slice - count_recent_slices(), start_slice_), released_end_});
-      }
-    }
   }
 }
 
 void SliceScheduler::observe_peer(std::size_t merger_index, const MergerStatus* status,
                                   bool has_run) {
-  Peer& peer = peers_[merger_index];
-  peer.has_run = has_run;
-  const bool was_reachable = std::exchange(peer.is_reachable, status != nullptr);
   if (status == nullptr) {
+    peers_.observe_failure(merger_index, has_run);
     return;
   }
   // A merger with an empty disk thus learns where the stream starts.
-  if (const std::int64_t first_slice = std::max(status->first_slice, first_retained_slice_);
-      first_slice < status_.first_slice) {
-    get_queue(JobKind::kCheck)
-        .insert_range({first_slice, std::min(status_.first_slice, released_end_)});
-    status_.first_slice = first_slice;
-  }
-  // Jobs have ignored the revisions of an unreachable peer.
-  const bool is_continuous = was_reachable && peer.status->run_id == status->run_id;
-  status->list_changes(is_continuous ? peer.status : std::nullopt,
-                       get_queue(is_continuous ? JobKind::kRevision : JobKind::kCheck),
-                       get_released_slices());
-  const bool has_heartbeat = !peer.status || peer.status->run_id != status->run_id ||
-                             peer.status->heartbeat_count != status->heartbeat_count;
-  // A peer that is cut off from most sources would seal its slices without them.
-  const bool is_connected = 2 * status->reachable_source_count >= status_.reachable_source_count;
-  const bool has_finished = status->is_finished && status->next_slice >= options_.slices.end;
-  if (((has_heartbeat && is_connected) || has_finished) && is_compatible(merger_index, *status)) {
-    peer.heartbeat_time_ns = elapsed_ns_;
-  }
-  if (!peer.status || status->next_slice > peer.status->next_slice) {
-    peer.progress_time_ns = elapsed_ns_;
-  }
-  peer.status = *status;
-}
-
-void SliceScheduler::observe_source(std::size_t source_index, const SourceListing* listing) {
-  SourceProgress& source = sources_[source_index];
-  source.contact_time_ns = elapsed_ns_;
-  status_.reachable_source_count += (listing != nullptr ? 1 : 0) - (source.is_reachable ? 1 : 0);
-  const bool was_reachable = std::exchange(source.is_reachable, listing != nullptr);
-  if (listing == nullptr) {
-    return;
-  }
-  const SourceListing* previous = source.listing.get();
-  if (previous == nullptr || previous->version.index_id != listing->version.index_id) {
-    get_queue(JobKind::kCheck).insert_range(get_released_slices());
-  } else if (std::pair(listing->version.late_change_count, listing->watermark_ns) <
-             std::pair(previous->version.late_change_count, previous->watermark_ns)) {
-    return;  // A concurrent request has overtaken this one.
-  } else {
-    queue_unannounced_changes(source, *listing, was_reachable);
-    for (const LateChange& change : listing->late_changes) {
-      if (change.number > previous->version.late_change_count) {
-        const SliceRange slices = options_.grid.get_slices(change.interval);
-        get_queue(JobKind::kRevision)
-            .insert_range({slices.begin, std::min(slices.end, released_end_)});
-      }
-    }
-  }
-  if (previous == nullptr || listing->watermark_ns > previous->watermark_ns) {
-    source.advance_time_ns = elapsed_ns_;
-  }
-  auto summary = std::make_shared<SourceListing>();
-  summary->version = listing->version;
-  summary->watermark_ns = listing->watermark_ns;
-  summary->max_time_ns = listing->max_time_ns;
-  summary->late_changes = listing->late_changes;
-  summary->boots = listing->boots;
-  summary->unproved_gaps = listing->unproved_gaps;
-  source.listing = std::move(summary);
-}
-
-void SliceScheduler::queue_unannounced_changes(const SourceProgress& source,
-                                               const SourceListing& listing, bool was_reachable) {
-  const SourceListing& previous = *source.listing;
-  const auto queue_interval = [this](const StreamInterval& interval) {
-    const SliceRange slices = options_.grid.get_slices(interval);
-    get_queue(JobKind::kRevision).insert_range({slices.begin, std::min(slices.end, released_end_)});
-  };
-  // No slice waits for events after the source's `to`.
-  if (const StreamInterval overrun{
-          was_reachable ? std::max(source.end_ns, previous.watermark_ns) : source.end_ns,
-          get_event_end_ns(listing)};
-      overrun.begin_ns < overrun.end_ns &&
-      (!was_reachable || listing.watermark_ns != previous.watermark_ns)) {
-    queue_interval(overrun);
-  }
-  for (const StreamInterval& gap : previous.unproved_gaps) {
-    if (std::ranges::count(listing.unproved_gaps, gap) == 0) {
-      queue_interval(gap);
-    }
+  set_first_slice(
+      std::min(status_.first_slice, std::max(status->first_slice, first_retained_slice_)));
+  const SliceSet changed_slices = peers_.observe_status(
+      merger_index, *status, sources_.get_reachable_count(), elapsed_ns_, queues_);
+  if (peers_.is_compatible(merger_index, *status)) {
+    router_.observe_peer(*status, changed_slices, queues_);
   }
 }
 
-void SliceScheduler::release_waiting_slices(SourceProgress& source, std::int64_t now_ns) {
-  source.waiting_slices.erase_range({0, status_.first_slice});
-  if (!source.is_reachable || elapsed_ns_ < source.retry_time_ns) {
-    return;
-  }
-  const std::int64_t watermark_ns =
-      std::clamp<std::int64_t>(source.listing->watermark_ns, 0, kStreamLimit);
-  std::int64_t end_slice = options_.grid.get_slice_index(watermark_ns);
-  // One hung writer stops its host's watermark. The host's other events are merged ever more
-  // rarely.
-  if (elapsed_ns_ >= source.partial_retry_time_ns) {
-    end_slice = std::max(end_slice, options_.grid.get_slice_index(source.listing->max_time_ns) + 1);
-    source.partial_retry_time_ns =
-        elapsed_ns_ + std::clamp(now_ns - watermark_ns, kMaxRetryDelayNs, kMaxPartialRetryDelayNs);
-  }
-  if (source.waiting_slices.move_prefix(std::min(end_slice, first_deferred_slice_),
-                                        get_queue(JobKind::kRevision))) {
-    source.retry_time_ns = elapsed_ns_ + source.retry_delay_ns;
-  }
+std::optional<std::int64_t> SliceScheduler::route_new_slices() {
+  queues_.get_queue(QueueKind::kNew).erase_range({0, std::max(status_.first_slice, withheld_end_)});
+  return router_.route_slices(peers_, elapsed_ns_, queues_);
 }
 
-std::vector<std::size_t> SliceScheduler::list_sources_to_poll() const {
-  // Each new slice lists all sources, and a listing costs as much as merging 3,000 events.
-  const bool has_new_slices = get_next_slice() < options_.slices.end;
-  const std::int64_t idle_interval_ns = has_new_slices ? kBusyPollIntervalNs : kIdlePollIntervalNs;
-  const std::int64_t waiting_count = std::ranges::count_if(
-      sources_, [](const SourceProgress& source) { return !source.waiting_slices.is_empty(); });
-  const std::int64_t waiting_interval_ns =
-      std::max(kMinPollIntervalNs, waiting_count * kSecondNs / kMaxWaitingPollRate);
-  std::vector<std::size_t> indexes;
-  for (std::size_t index = 0; index < sources_.size(); ++index) {
-    const SourceProgress& source = sources_[index];
-    if (elapsed_ns_ - source.contact_time_ns >=
-        (source.waiting_slices.is_empty() ? idle_interval_ns : waiting_interval_ns)) {
-      indexes.push_back(index);
-    }
+bool SliceScheduler::can_start_job(QueueKind kind) const {
+  const bool has_new_slices = !queues_.get_queue(QueueKind::kNew).is_empty();
+  const std::size_t new_count = queues_.count_running_jobs(QueueKind::kNew);
+  const std::size_t copy_count = queues_.count_running_jobs(QueueKind::kCopy);
+  if (kind == QueueKind::kCopy) {
+    return copy_count < options_.max_copy_job_count &&
+           (!has_new_slices || copy_count < kMaxBusyCopyJobCount);
   }
-  return indexes;
+  const std::size_t background_count = queues_.get_running_jobs().size() - new_count - copy_count;
+  if (has_new_slices || background_count >= options_.max_background_job_count) {
+    return false;
+  }
+  // Checks can last long, and a retry can time out, so each takes one job at most.
+  if (kind == QueueKind::kRetry) {
+    return queues_.count_running_jobs(kind) == 0;
+  }
+  return kind < QueueKind::kCheck ||
+         (count_running_jobs(JobKind::kCheck) == 0 &&
+          (kind == QueueKind::kCheck || new_count <= 1 || elapsed_ns_ >= repair_time_ns_));
 }
 
-std::uint32_t SliceScheduler::get_rank(std::int64_t slice_index) const {
-  std::uint32_t available_count = 0;
-  for (std::uint32_t rank = 0;; ++rank) {
-    const std::uint32_t index = get_preferred_merger(slice_index, rank, options_.merger_count);
-    if (index == options_.merger_index) {
-      return available_count;
-    }
-    available_count += peers_[index].is_available ? 1 : 0;
-  }
-}
-
-// A recent slice is the most likely to need its check. Every second turn continues a descending
-// sweep instead, which reaches the old ones however often all slices are queued again.
-std::int64_t SliceScheduler::choose_checked_slice() {
-  const auto& ranges = get_queue(JobKind::kCheck).get_ranges();
-  const std::int64_t newest_slice = ranges.rbegin()->second - 1;
-  is_sweep_turn_ = !is_sweep_turn_;
-  if (!is_sweep_turn_) {
-    return newest_slice;
-  }
-  const auto next = ranges.lower_bound(swept_slice_);
-  swept_slice_ =
-      next == ranges.begin() ? newest_slice : std::min(std::prev(next)->second, swept_slice_) - 1;
-  return swept_slice_;
-}
-
-std::optional<std::int64_t> SliceScheduler::take_slice(JobKind kind) {
-  SliceSet& queue = get_queue(kind);
+std::optional<std::int64_t> SliceScheduler::take_slice(QueueKind kind) {
+  SliceSet& queue = queues_.get_queue(kind);
   queue.erase_range({0, std::max(status_.first_slice, withheld_end_)});
-  std::vector<std::int64_t> running_slices;
+  SliceSet running_slices;
   std::optional<std::int64_t> taken_slice;
   while (!taken_slice && !queue.is_empty()) {
-    const std::int64_t slice =
-        kind == JobKind::kCheck ? choose_checked_slice() : queue.get_ranges().begin()->first;
+    const std::int64_t slice = queues_.choose_slice(kind);
     queue.erase_range({slice, slice + 1});
-    const std::uint32_t rank = get_rank(slice);
-    if (running_jobs_.contains(slice)) {
-      running_slices.push_back(slice);
-    } else if (rank < (kind == JobKind::kNew ? 1 : options_.copy_count)) {
+    // A slice that is still new gets a job anyway.
+    if (queues_.get_running_jobs().contains(slice)) {
+      running_slices.insert_range({slice, slice + 1});
+    } else if (is_holder(slice) && !router_.is_delegated(slice) &&
+               !queues_.get_queue(QueueKind::kNew).contains(slice)) {
       taken_slice = slice;
-    } else if (rank < options_.copy_count) {
-      // The owner may have stored it before it was due here.
-      get_queue(JobKind::kRevision).insert_range({slice, slice + 1});
     }
   }
-  for (const std::int64_t slice : running_slices) {
-    queue.insert_range({slice, slice + 1});
-  }
+  queue.insert_slices(running_slices);
   return taken_slice;
 }
 
 std::optional<SliceJob> SliceScheduler::start_job() {
-  const std::size_t background_count = running_jobs_.size() - count_running_jobs(JobKind::kNew);
-  for (const JobKind kind : {JobKind::kNew, JobKind::kCheck, JobKind::kRevision}) {
-    // Checks can last long, so they take one core at most. They must not wait for the revisions to
-    // end, because after a restart only a check finds the sealed slice for which readers wait.
-    if ((kind != JobKind::kNew && background_count >= options_.max_background_job_count) ||
-        (kind == JobKind::kCheck && count_running_jobs(kind) != 0)) {
+  if (const std::optional<std::int64_t> slice = route_new_slices()) {
+    router_.observe_start(*slice);
+    return make_job(*slice, QueueKind::kNew);
+  }
+  for (auto entry = background_kinds_.begin(); entry != background_kinds_.end(); ++entry) {
+    const QueueKind kind = *entry;
+    if (queues_.get_queue(kind).is_empty() || !can_start_job(kind)) {
       continue;
     }
-    const std::optional<std::int64_t> slice = take_slice(kind);
-    if (!slice) {
-      continue;
+    if (const std::optional<std::int64_t> slice = take_slice(kind)) {
+      std::rotate(entry, entry + 1, background_kinds_.end());
+      return make_job(*slice, kind);
     }
-    // The job sees everything that has been reported so far.
-    for (SliceSet& queue : queues_) {
-      queue.erase_range({*slice, *slice + 1});
-    }
-    running_jobs_.emplace(*slice, kind);
-    SliceJob job{.slice_index = *slice,
-                 .interval = options_.grid.get_interval(*slice),
-                 .kind = kind,
-                 .is_owner = get_rank(*slice) == 0,
-                 .is_revision_deferred = *slice >= first_deferred_slice_,
-                 .table = table_,
-                 .edit_count = edit_count_};
-    // Waiting is cheaper than merging the slice twice, and adds little to the delay of a late one.
-    job.max_extension_ns =
-        std::max<std::int64_t>(now_ns_.value_or(0) - job.interval.end_ns - kMaxLiveAgeNs, 0) / 2;
-    const bool is_live = kind == JobKind::kNew && job.max_extension_ns == 0;
-    for (std::size_t index = 0; job.is_owner && index < sources_.size(); ++index) {
-      const SourceProgress& source = sources_[index];
-      job.sources.push_back({source.listing, is_live && source.is_slow, source.is_reachable});
-    }
-    return job;
   }
   return std::nullopt;
 }
 
+SliceJob SliceScheduler::make_job(std::int64_t slice, QueueKind kind) {
+  queues_.start_job(slice, kind, elapsed_ns_);
+  started_slices_.insert_range({slice, slice + 1});
+  if (kind >= QueueKind::kRepair) {
+    repair_time_ns_ = elapsed_ns_ + kBusyRepairIntervalNs;
+  }
+  SliceJob job{.slice_index = slice,
+               .interval = options_.grid.get_interval(slice),
+               .kind = get_job_kind(kind),
+               .is_owner = kind == QueueKind::kNew || peers_.get_rank(slice) == 0,
+               .is_revision_deferred = slice >= sources_.get_first_deferred_slice(),
+               .table = table_,
+               .edit_count = edit_count_};
+  // Waiting is cheaper than merging the slice twice, and adds little to the delay of a late one.
+  job.max_extension_ns =
+      std::max<std::int64_t>(now_ns_.value_or(0) - job.interval.end_ns - kMaxLiveAgeNs, 0) / 2;
+  const bool is_live = kind == QueueKind::kNew && job.max_extension_ns == 0;
+  if (job.is_owner) {
+    for (const SourceProgress& source : sources_.get_sources()) {
+      job.sources.push_back({source.listing, is_live && source.is_slow, source.is_reachable});
+    }
+  }
+  return job;
+}
+
 void SliceScheduler::finish_job(const SliceJob& job, const SliceOutcome& outcome) {
   const SliceRange slice{job.slice_index, job.slice_index + 1};
-  running_jobs_.erase(job.slice_index);
+  const SliceQueues::RunningJob running_job = queues_.finish_job(job.slice_index);
+  if (job.kind == JobKind::kNew) {
+    new_job_duration_ns_ = elapsed_ns_ - running_job.start_time_ns;
+  }
   if (outcome.stored_manifest) {
-    status_.add_change(job.slice_index);
+    status_.add_change(slice);
+    ++status_.stored_count;
   }
   if (outcome.needs_retry) {
     retried_slices_.insert_range(slice);
@@ -420,97 +240,91 @@ void SliceScheduler::finish_job(const SliceJob& job, const SliceOutcome& outcome
   } else {
     unlisted_slices_.erase_range(slice);
   }
-  for (const SourceOutcome& result : outcome.sources) {
-    SourceProgress& source = sources_[result.source_index];
-    if (is_current &&
-        (!result.version ||
-         (source.listing && has_changed(*source.listing, *result.version, job.interval)))) {
-      if (source.waiting_slices.is_empty()) {
-        source.partial_retry_time_ns =
-            std::max(source.partial_retry_time_ns, elapsed_ns_ + kMaxRetryDelayNs);
-      }
-      source.waiting_slices.insert_range(slice);
-    }
-    if (!result.was_contacted) {
-      continue;
-    }
-    source.is_slow = result.has_timed_out;
-    if (result.error.empty()) {
-      source.retry_delay_ns = job.kind == JobKind::kNew ? source.retry_delay_ns : 0;
-    } else if (source.is_reachable) {
-      source.retry_delay_ns =
-          std::clamp(2 * source.retry_delay_ns, kMinRetryDelayNs, kMaxRetryDelayNs);
-      source.retry_time_ns = std::max(source.retry_time_ns, elapsed_ns_ + kMinRetryDelayNs);
-    }
-  }
-  first_deferred_slice_ = find_first_deferred_slice();
+  peers_.observe_job(job.slice_index, running_job);
+  sources_.observe_job(job, running_job.kind, outcome, is_current);
 }
 
 std::size_t SliceScheduler::count_running_jobs(JobKind kind) const {
-  return std::ranges::count_if(running_jobs_,
-                               [kind](const auto& job) { return job.second == kind; });
+  return std::ranges::count_if(queues_.get_running_jobs(), [kind](const auto& job) {
+    return get_job_kind(job.second.kind) == kind;
+  });
+}
+
+std::int64_t SliceScheduler::get_next_unstarted_slice() const {
+  return queues_.get_queue(QueueKind::kNew)
+      .find_first_slice()
+      .value_or(queues_.get_released_slices().end);
 }
 
 std::int64_t SliceScheduler::get_next_slice() const {
-  const auto& queued_ranges = queues_[static_cast<int>(JobKind::kNew)].get_ranges();
-  std::int64_t next_slice = queued_ranges.empty() ? released_end_ : queued_ranges.begin()->first;
-  for (const auto& [slice, kind] : running_jobs_) {
-    next_slice = kind == JobKind::kNew ? std::min(next_slice, slice) : next_slice;
-  }
-  return next_slice;
+  const auto* first_job = queues_.find_first_new_job();
+  return std::min({get_next_unstarted_slice(), router_.find_first_delegated_slice(),
+                   first_job != nullptr ? first_job->first : kStreamLimit});
 }
 
 std::int64_t SliceScheduler::get_oldest_used_slice() const {
-  return std::min(first_retained_slice_,
-                  running_jobs_.empty() ? kStreamLimit : running_jobs_.begin()->first);
+  const auto& jobs = queues_.get_running_jobs();
+  return std::min(first_retained_slice_, jobs.empty() ? kStreamLimit : jobs.begin()->first);
 }
 
 const MergerStatus& SliceScheduler::update_status() {
   ++status_.heartbeat_count;
   status_.next_slice = get_next_slice();
+  status_.reachable_source_count = sources_.get_reachable_count();
   status_.is_finished = is_finished();
   status_.first_pending_slice = find_first_pending_slice();
+  status_.running_slices.clear();
+  for (const auto& [slice, job] : queues_.get_running_jobs()) {
+    if (job.kind == QueueKind::kNew) {
+      status_.running_slices.push_back({.slice_index = slice});
+    }
+  }
+  const bool is_withholding = withheld_end_ > status_.first_slice;
+  status_.next_unstarted_slice = is_withholding ? status_.first_slice : get_next_unstarted_slice();
+  status_.is_accepting = !is_withholding && queues_.get_queue(QueueKind::kNew).is_empty() &&
+                         status_.running_slices.size() < options_.max_new_job_count;
+  status_.delegated_slices = router_.list_delegated_slices();
+  status_.unavailable_mergers = peers_.list_unavailable_mergers();
   return status_;
 }
 
 std::int64_t SliceScheduler::find_first_pending_slice() const {
-  std::int64_t first_slice = running_jobs_.empty() ? kStreamLimit : running_jobs_.begin()->first;
-  const auto add_slices = [&first_slice](const SliceSet& slices) {
-    if (!slices.is_empty()) {
-      first_slice = std::min(first_slice, slices.get_ranges().begin()->first);
-    }
-  };
-  std::ranges::for_each(queues_, add_slices);
-  std::ranges::for_each(sources_, add_slices, &SourceProgress::waiting_slices);
-  add_slices(retried_slices_);
-  add_slices(unlisted_slices_);
-  return withheld_end_ > status_.first_slice ? status_.first_slice : first_slice;
+  if (withheld_end_ > status_.first_slice || unlocated_slices_.begin < unlocated_slices_.end) {
+    return status_.first_slice;
+  }
+  const auto& jobs = queues_.get_running_jobs();
+  std::int64_t first_slice =
+      std::min({jobs.empty() ? kStreamLimit : jobs.begin()->first,
+                router_.find_first_delegated_slice(), sources_.find_first_pending_slice(),
+                retried_slices_.find_first_slice().value_or(kStreamLimit),
+                unlisted_slices_.find_first_slice().value_or(kStreamLimit)});
+  for (const QueueKind kind : queues_.list_kinds()) {
+    first_slice =
+        std::min(first_slice, queues_.get_queue(kind).find_first_slice().value_or(kStreamLimit));
+  }
+  return first_slice;
 }
 
 bool SliceScheduler::is_finished() const {
-  const auto has_finished = [this](const Peer& peer) {
-    return &peer == &peers_[options_.merger_index] || !peer.is_available ||
-           (peer.status && peer.status->next_slice >= options_.slices.end &&
-            peer.status->first_pending_slice >= options_.slices.end);
-  };
-  return released_end_ >= options_.slices.end && find_first_pending_slice() == kStreamLimit &&
-         std::ranges::all_of(peers_, has_finished);
+  return queues_.get_released_slices().end >= options_.slices.end &&
+         find_first_pending_slice() == kStreamLimit && peers_.have_all_finished();
 }
 
 bool SliceScheduler::has_checked_all_slices() const {
-  const auto has_answered = [this](const Peer& peer) {
-    return &peer == &peers_[options_.merger_index] || peer.is_reachable || !peer.has_run;
-  };
-  return now_ns_ && count_queued_slices(JobKind::kCheck) == 0 &&
-         std::ranges::all_of(peers_, has_answered);
+  return now_ns_ && count_queued_slices(JobKind::kCheck) == 0 && peers_.have_all_answered();
 }
 
 std::int64_t SliceScheduler::count_queued_slices(JobKind kind) const {
-  std::int64_t count = queues_[static_cast<int>(kind)].count_slices() +
-                       static_cast<std::int64_t>(count_running_jobs(kind));
-  if (kind == JobKind::kCheck) {
+  auto count = static_cast<std::int64_t>(count_running_jobs(kind));
+  for (const QueueKind queue_kind : queues_.list_kinds()) {
+    count += get_job_kind(queue_kind) == kind ? queues_.get_queue(queue_kind).count_slices() : 0;
+  }
+  if (kind == JobKind::kNew) {
+    count += router_.count_delegated_slices();
+  } else if (kind == JobKind::kCheck) {
     count += retried_slices_.count_slices() +
-             std::max<std::int64_t>(withheld_end_ - status_.first_slice, 0);
+             std::max<std::int64_t>(withheld_end_ - status_.first_slice, 0) +
+             std::max<std::int64_t>(unlocated_slices_.end - unlocated_slices_.begin, 0);
   }
   return count;
 }

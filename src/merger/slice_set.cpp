@@ -48,15 +48,27 @@ void SliceSet::erase_range(SliceRange range) {
   limit_range_count();
 }
 
-bool SliceSet::move_prefix(std::int64_t end, SliceSet& target) {
-  if (ranges_.empty() || ranges_.begin()->first >= end) {
+void SliceSet::insert_slices(const SliceSet& slices) {
+  for (const auto& [begin, end] : slices.ranges_) {
+    insert_range({begin, end});
+  }
+}
+
+bool SliceSet::move_range(SliceRange range, SliceSet& target) {
+  if (!overlaps(range)) {
     return false;
   }
-  for (auto entry = ranges_.begin(); entry != ranges_.end() && entry->first < end; ++entry) {
-    target.insert_range({entry->first, std::min(entry->second, end)});
+  for (auto entry = ranges_.begin(); entry != ranges_.end() && entry->first < range.end; ++entry) {
+    target.insert_range({std::max(entry->first, range.begin), std::min(entry->second, range.end)});
   }
-  erase_range({ranges_.begin()->first, end});
+  erase_range(range);
   return true;
+}
+
+bool SliceSet::overlaps(SliceRange range) const {
+  const auto next = ranges_.lower_bound(range.end);
+  return range.begin < range.end && next != ranges_.begin() &&
+         std::prev(next)->second > range.begin;
 }
 
 std::int64_t SliceSet::count_slices() const {

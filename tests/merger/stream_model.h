@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "merger/settings_tracker.h"
+#include "stamp_source/change_log.h"
 
 // Sources and disks without bytes, for the production scheduler and update_slice().
 
@@ -26,7 +27,8 @@ struct Block {
 struct File {
   std::vector<Block> blocks;
   bool is_deleted = false;  ///< It was merged, and its page is pruned.
-  bool is_gone = false;     ///< It was moved too early, and is still listed.
+  bool is_unreadable = false;
+  bool is_gone = false;  ///< It was moved too early, and is still listed.
 };
 
 /// One machine. A replacement has the same name.
@@ -62,9 +64,9 @@ struct Source {
     auto& changes = listing.late_changes;
     changes.push_back({++listing.version.late_change_count, {time_ns, time_ns + 1}});
     if (changes.size() > 3) {
-      changes[1].interval = {std::min(changes[0].interval.begin_ns, changes[1].interval.begin_ns),
-                             std::max(changes[0].interval.end_ns, changes[1].interval.end_ns)};
-      changes.erase(changes.begin());
+      compact_change_log(changes, [](LateChange& change) {
+        return std::tie(change.interval.begin_ns, change.interval.end_ns);
+      });
     }
   }
 
@@ -100,11 +102,13 @@ struct Disk {
   std::map<std::int64_t, SliceManifest> manifests;
   std::optional<MergerStatus> status;
   std::optional<StreamSettings> settings;
+  std::optional<SchedulerCheckpoint> checkpoint;
 };
 
 struct RunningJob {
   SliceJob job;
   std::optional<SliceOutcome> outcome;
+  double remaining_ticks = 0;  ///< Of work at full speed, before its I/O takes effect.
 };
 
 struct Merger {
@@ -116,6 +120,9 @@ struct Merger {
   std::int64_t clock_offset_ns = 0;
   std::vector<RunningJob> jobs;
   std::vector<bool> reachable_peers;  ///< As of its last poll.
+  double speed = 1;  ///< Of its merges. At 0 they block, but its heartbeats continue.
+  std::uint64_t progress_count = 0;
+  bool is_disk_full = false;  ///< It exits instead of storing a revision.
   bool is_paused = false;
   bool is_served = true;  ///< Its HTTP server is running.
   int partition = 0;

@@ -1,7 +1,4 @@
-#include <cstdlib>
-#include <sstream>
-
-#include "stream_model_world.h"
+#include "stream_model_io.h"
 
 namespace curlew::stream_model {
 namespace {
@@ -167,20 +164,12 @@ class RetentionWorld final : public World {
   }
 };
 
-/// CURLEW_MODEL_SEEDS=FIRST,COUNT selects other seeds.
 template <typename Scenario>
-Coverage run_seeds(std::uint32_t seed_count) {
-  std::uint32_t first_seed = 0;
-  if (const char* text = std::getenv("CURLEW_MODEL_SEEDS")) {
-    char separator = 0;
-    std::istringstream(text) >> first_seed >> separator >> seed_count;
-  }
+Coverage run_seeds(std::uint32_t seed_count, bool has_progress_faults = false) {
   Coverage coverage;
-  for (std::uint32_t seed = first_seed;
-       seed < first_seed + seed_count && !testing::Test::HasFailure(); ++seed) {
-    SCOPED_TRACE(seed);
-    Scenario(seed, coverage).run_scenario();
-  }
+  for_each_seed(seed_count, [&](std::uint32_t seed) {
+    Scenario(seed, coverage).run_scenario(has_progress_faults);
+  });
   return coverage;
 }
 
@@ -207,6 +196,15 @@ TEST(StreamModelTest, EveryRevisionIsItsRangesAndTheFinalOnesHaveEveryEventOnce)
   EXPECT_GT(coverage.join_count, 100U);
   EXPECT_GT(coverage.inherited_deletion_count, 1000U);
   EXPECT_GT(coverage.takeover_count, 1000U);
+}
+
+TEST(StreamModelTest, NeitherDelegationsNorCheckpointsLoseASliceUnderAnyFault) {
+  for (const Coverage& coverage :
+       {run_seeds<World>(200, true), run_seeds<LossWorld>(100, true),
+        run_seeds<MembershipWorld>(100, true), run_seeds<RetentionWorld>(100, true)}) {
+    EXPECT_GT(coverage.delegation_count, 100U);
+    EXPECT_GT(coverage.resumption_count, 100U);
+  }
 }
 
 TEST(StreamModelTest, LaggingSourcesCauseOneRevisionOfASliceTogether) {

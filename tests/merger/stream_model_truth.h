@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <cstdlib>
+#include <sstream>
 
 #include "stream_model.h"
 
@@ -22,7 +24,23 @@ struct Coverage {
   std::size_t recovery_count = 0;
   std::size_t final_gap_count = 0;
   std::size_t expiry_count = 0;
+  std::size_t delegation_count = 0;
+  std::size_t resumption_count = 0;  ///< Starts from a checkpoint.
 };
+
+/// Stops at the first failure. CURLEW_MODEL_SEEDS=FIRST,COUNT selects other seeds.
+void for_each_seed(std::uint32_t seed_count, const auto& run_seed) {
+  std::uint32_t first_seed = 0;
+  if (const char* text = std::getenv("CURLEW_MODEL_SEEDS")) {
+    char separator = 0;
+    std::istringstream(text) >> first_seed >> separator >> seed_count;
+  }
+  for (std::uint32_t seed = first_seed;
+       seed < first_seed + seed_count && !testing::Test::HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    run_seed(seed);
+  }
+}
 
 /// Has every event that was ever written, and checks revisions against them.
 class GroundTruth {
@@ -107,7 +125,7 @@ class GroundTruth {
   /// A slice that has lost nothing is complete, and a complete one has every event once.
   void check_final_revisions() {
     const auto merger_count = static_cast<std::uint32_t>(mergers_.size());
-    for (std::int64_t slice = kSlices.begin; slice < kSlices.end && retention_ns_ == kStreamLimit;
+    for (std::int64_t slice = slices_.begin; slice < slices_.end && retention_ns_ == kStreamLimit;
          ++slice) {
       const StreamInterval interval = kGrid.get_interval(slice);
       for (std::uint32_t rank = 0; rank < std::min(copy_count_, merger_count); ++rank) {
@@ -143,6 +161,7 @@ class GroundTruth {
   std::vector<Source> sources_;
   std::vector<Merger> mergers_;
   std::vector<Events> data_;  ///< By SliceData::id.
+  SliceRange slices_ = kSlices;
   std::uint32_t copy_count_ = 1;
   std::int64_t retention_ns_ = kStreamLimit;
   bool loses_disks_ = false;

@@ -43,19 +43,27 @@ class World : protected GroundTruth {
     return std::ranges::max(merge_counts_ | std::views::values);
   }
 
-  void run_scenario() {
+  void run_scenario(bool has_progress_faults) {
+    has_progress_faults_ = has_progress_faults;
     for (std::int64_t tick = 0; tick < kFaultTickCount; ++tick) {
       inject_fault();
       inject_further_fault();
+      if (has_progress_faults) {
+        inject_progress_fault();
+      }
       run_tick();
     }
     has_faults_ = false;
     std::ranges::fill(source_partitions_, 0);
     for (Source& source : sources_) {
       source.is_stalled = source.is_damaging = false;
+      for (File& file : source.files) {
+        file.is_unreadable = false;
+      }
     }
     for (Merger& merger : mergers_) {
-      merger.is_paused = false;
+      merger.is_paused = merger.is_disk_full = false;
+      merger.speed = 1;
       merger.is_served = true;
       merger.partition = 0;
     }
@@ -100,120 +108,7 @@ class World : protected GroundTruth {
     merger.jobs.clear();
   }
 
-  class Io final : public SliceIo {
-   public:
-    Io(World& world, std::size_t index, const SliceJob& job)
-        : world_(world), index_(index), job_(job) {}
-
-    Result<RevisionList> fetch_revisions() override {
-      RevisionList list;
-      for (std::size_t count = 0; count < world_.mergers_.size(); ++count) {
-        const std::size_t index = (index_ + count) % world_.mergers_.size();
-        const auto& manifests = world_.mergers_[index].disk.manifests;
-        if (count != 0 && !world_.mergers_[index_].reachable_peers[index]) {
-          continue;
-        }
-        if (count != 0 && (!world_.can_reach(index_, index) || world_.draw_fault(30))) {
-          list.has_failure = true;
-        } else if (manifests.contains(job_.slice_index)) {
-          list.revisions.push_back({index, count == 0, manifests.at(job_.slice_index)});
-        }
-      }
-      return list;
-    }
-
-    Result<std::string> load_data(const StoredRevision& revision) override {
-      if (!revision.is_local && world_.draw_fault(10)) {
-        return "the download failed";
-      }
-      loaded_ids_.insert(revision.manifest.data.id);
-      return "";
-    }
-
-    std::vector<Result<SourceListing>> list_sources(std::span<const std::size_t> indexes) override {
-      std::vector<Result<SourceListing>> listings;
-      for (const std::size_t source_index : indexes) {
-        listings.push_back(world_.list_source(index_, source_index, job_.interval));
-      }
-      return listings;
-    }
-
-    Result<std::optional<MergedData>> merge_revision(std::span<const MergeBase> bases,
-                                                     std::span<NewBlocks> blocks) override {
-      Events events;
-      for (NewBlocks& file : blocks) {
-        for (const ListedRange& range : file.ranges) {
-          const Source& source =
-              world_.sources_[world_.get_source_index(index_, file.source_index)];
-          if (source.files[range.file.header.file_index].is_gone) {
-            file.error = "gone";
-            file.is_file_gone = true;
-            break;
-          }
-          if (source.is_damaging && world_.draw_fault(2)) {
-            file.error = "damaged";
-            file.has_timed_out = world_.draw_fault(2);
-            break;
-          }
-          events.emplace(SourceFileKey{file.source_name, range.file.get_id()}, range.begin_offset);
-          file.end_offset = range.end_offset;
-        }
-      }
-      if (events.empty() && bases.size() == 1) {
-        return std::nullopt;
-      }
-      ++world_.merge_counts_[job_.slice_index];
-      world_.coverage_.join_count += bases.size() > 1 ? 1 : 0;
-      for (const MergeBase& base : bases) {
-        EXPECT_TRUE(loaded_ids_.contains(base.manifest->data.id));
-        for (const auto& event : world_.data_[base.manifest->data.id]) {
-          if (std::ranges::binary_search(base.files, event.first)) {
-            events.insert(event);
-          }
-        }
-      }
-      std::map<SourceFileKey, std::uint64_t> counts;
-      for (const auto& event : events) {
-        ++counts[event.first];
-      }
-      const SliceData data{.id = world_.data_.size(), .totals = {.event_count = events.size()}};
-      world_.data_.push_back(std::move(events));
-      loaded_ids_.insert(data.id);
-      return MergedData{data, {counts.begin(), counts.end()}};
-    }
-
-    Result<> store_revision(const SliceManifest& manifest) override {
-      auto& manifests = world_.mergers_[index_].disk.manifests;
-      const auto previous = manifests.find(job_.slice_index);
-      EXPECT_TRUE(loaded_ids_.contains(manifest.data.id) ||
-                  (previous != manifests.end() && previous->second.data == manifest.data));
-      if (previous != manifests.end()) {
-        EXPECT_TRUE(manifest.includes_revision(previous->second));
-        const bool has_gap = std::ranges::any_of(manifest.sources, [](const MergedSource& source) {
-          return std::ranges::any_of(source.files, &MergedFile::has_gap);
-        });
-        EXPECT_TRUE(std::ranges::includes(world_.data_[manifest.data.id],
-                                          world_.data_[previous->second.data.id]) ||
-                    (world_.loses_blocks_ && has_gap));
-        const auto states = std::pair(previous->second.get_state(), manifest.get_state());
-        world_.coverage_.fall_count +=
-            states == std::pair(SourceState::kComplete, SourceState::kGap);
-        world_.coverage_.recovery_count +=
-            states == std::pair(SourceState::kGap, SourceState::kComplete);
-      }
-      world_.check_revision(manifest);
-      world_.coverage_.takeover_count +=
-          job_.is_owner && job_.slice_index % world_.mergers_.size() != index_ ? 1 : 0;
-      manifests[job_.slice_index] = manifest;
-      return {};
-    }
-
-   private:
-    World& world_;
-    std::size_t index_;
-    const SliceJob& job_;
-    std::set<std::uint64_t> loaded_ids_;
-  };
+  class Io;
 
   std::size_t draw_index(std::size_t count) { return random_() % count; }
   bool draw_fault(std::size_t odds) { return has_faults_ && draw_index(odds) == 0; }
@@ -310,6 +205,19 @@ class World : protected GroundTruth {
     }
   }
 
+  /// Mergers become slow, block or fill their disks, and files become unreadable until the end.
+  void inject_progress_fault() {
+    Merger& merger = mergers_[draw_index(mergers_.size())];
+    Source& source = sources_[draw_index(sources_.size())];
+    if (draw_fault(30)) {
+      merger.speed = std::array{0.0, 0.1, 0.1, 1.0}.at(draw_index(4));
+    } else if (draw_fault(40)) {
+      merger.is_disk_full = !merger.is_disk_full && draw_fault(2);
+    } else if (draw_fault(40)) {
+      source.files[draw_index(source.files.size())].is_unreadable = true;
+    }
+  }
+
   void run_tick() {
     for (Source& source : sources_) {
       if (draw_fault(2)) {
@@ -326,7 +234,7 @@ class World : protected GroundTruth {
     for (std::size_t index = 0; index < mergers_.size(); ++index) {
       Merger& merger = mergers_[index];
       if (!merger.is_paused &&
-          (merger.scheduler || draw_index(30) == 0 || now_ns_ == kStartNs + kTickNs)) {
+          (merger.scheduler || draw_index(restart_odds_) == 0 || now_ns_ == kStartNs + kTickNs)) {
         run_merger(index);
       }
     }
@@ -344,7 +252,7 @@ class World : protected GroundTruth {
     }
     const MergerStart start{
         .options = {.grid = kGrid,
-                    .first_slice = kSlices.begin,
+                    .first_slice = slices_.begin,
                     .sources = lines,
                     .merger_count = static_cast<std::uint32_t>(mergers_.size())},
         .stored = merger.disk.settings,
@@ -354,10 +262,10 @@ class World : protected GroundTruth {
     // As without --from and without settings.
     const std::int64_t first_slice = retention_ns_ != kStreamLimit && index != 0 && draw_fault(2)
                                          ? kGrid.get_slice_index(now_ns_ + merger.clock_offset_ns)
-                                         : kSlices.begin;
+                                         : slices_.begin;
     merger.scheduler.emplace(
         SchedulerOptions{.grid = kGrid,
-                         .slices = {first_slice, kSlices.end},
+                         .slices = {first_slice, slices_.end},
                          .merger_index = static_cast<std::uint32_t>(index),
                          .merger_count = static_cast<std::uint32_t>(mergers_.size()),
                          .copy_count = copy_count_,
@@ -365,9 +273,15 @@ class World : protected GroundTruth {
                          .start_delay_ns = 3 * kTickNs,
                          .takeover_timeout_ns = 10 * kTickNs,
                          .retention_ns = retention_ns_,
+                         .max_new_job_count = max_new_job_count_,
                          .max_background_job_count = 2,
-                         .resumed_slice = merger.disk.status.value_or(MergerStatus{}).next_slice},
+                         .resumed_slice = merger.disk.status.value_or(MergerStatus{}).next_slice,
+                         .rechecked_slice_count = 1},
         lines.size());
+    if (merger.disk.checkpoint && start.stored) {
+      merger.tracker->resume_scheduler(*merger.scheduler, *merger.disk.checkpoint);
+      coverage_.resumption_count += merger.scheduler->get_unlocated_slices().end != 0 ? 1 : 0;
+    }
     for (std::size_t line_index = 0; line_index < lines.size(); ++line_index) {
       merger.scheduler->set_source_end(line_index, lines[line_index].lifetime.end_ns);
     }
@@ -416,30 +330,69 @@ class World : protected GroundTruth {
     for (const std::size_t source_index : scheduler.list_sources_to_poll()) {
       std::ignore = list_source(index, source_index, {});
     }
-    // A job starts, performs its I/O and finishes at three separate times.
-    for (int step = 0; step < 8; ++step) {
-      const std::size_t slot = draw_index(4);
-      if (slot >= merger.jobs.size()) {
-        if (std::optional<SliceJob> job = scheduler.start_job()) {
-          merger.jobs.push_back({std::move(*job)});
-        }
-      } else if (RunningJob& running = merger.jobs[slot]; running.outcome) {
-        scheduler.finish_job(running.job, *running.outcome);
-        merger.tracker->observe_outcome(running.job, *running.outcome);
-        merger.jobs.erase(merger.jobs.begin() + static_cast<std::ptrdiff_t>(slot));
-      } else {
-        Io io(*this, index, running.job);
-        running.outcome = update_slice(running.job, lists_[merger.list_index], io).value();
-      }
+    const SliceRange unlocated = scheduler.get_unlocated_slices();
+    if (unlocated.begin < unlocated.end && draw_index(3) == 0) {
+      const auto slices = merger.disk.manifests | std::views::keys;
+      scheduler.observe_stored_slices(unlocated.begin, std::vector(slices.begin(), slices.end()));
+    }
+    run_jobs(index);
+    // It can crash between storing a revision and announcing it.
+    if (!merger.scheduler || (has_progress_faults_ && draw_fault(100))) {
+      return kill_merger(merger);
+    }
+    if (draw_index(30) == 0) {
+      save_checkpoint(merger);
     }
     merger.disk.settings = merger.tracker->get_settings();
     merger.disk.status = scheduler.update_status();
+    merger.disk.status->progress_count = merger.progress_count;
+    coverage_.delegation_count += merger.disk.status->delegated_slices.size();
+  }
+
+  static void save_checkpoint(Merger& merger) {
+    merger.disk.checkpoint = merger.tracker->make_checkpoint(*merger.scheduler);
+    merger.disk.settings = merger.tracker->get_settings();
+    merger.scheduler->confirm_checkpoint();
+  }
+
+  /// Returns false if the merger has exited.
+  inline bool perform_io(std::size_t index, RunningJob& running);
+
+  static void finish_job(Merger& merger, std::size_t slot) {
+    const RunningJob& running = merger.jobs[slot];
+    merger.scheduler->finish_job(running.job, running.outcome.value());
+    merger.tracker->observe_outcome(running.job, running.outcome.value());
+    merger.jobs.erase(merger.jobs.begin() + static_cast<std::ptrdiff_t>(slot));
+  }
+
+  /// A job starts, performs its I/O and finishes at three separate times.
+  virtual void run_jobs(std::size_t index) {
+    Merger& merger = mergers_[index];
+    for (int step = 0; step < 8; ++step) {
+      const std::size_t slot = draw_index(4);
+      if (slot >= merger.jobs.size()) {
+        if (std::optional<SliceJob> job = merger.scheduler->start_job()) {
+          merger.jobs.push_back({std::move(*job)});
+        }
+      } else if (RunningJob& running = merger.jobs[slot]; running.outcome) {
+        finish_job(merger, slot);
+      } else if (running.job.kind == JobKind::kNew && merger.speed < 1 &&
+                 (merger.speed == 0 || draw_index(20) != 0)) {
+        merger.progress_count += merger.speed > 0 ? 1 : 0;
+      } else if (!perform_io(index, running)) {
+        return;
+      }
+    }
   }
 
   std::mt19937_64 random_;
   std::vector<std::vector<StreamSource>> lists_;  ///< The versions of the sources file.
   std::vector<int> source_partitions_;
   std::map<std::int64_t, int> merge_counts_;  ///< By slice.
+  std::size_t job_count_ = 0;
+  bool has_progress_faults_ = false;
+  std::size_t restart_odds_ = 30;
+  std::size_t max_new_job_count_ = 2;
   bool keeps_first_disk_ = false;
   bool loses_blocks_ = false;
   bool has_faults_ = true;

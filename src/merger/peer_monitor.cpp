@@ -1,0 +1,98 @@
+#include "merger/peer_monitor.h"
+
+namespace curlew {
+
+Result<> PeerMonitor::fetch_settings(std::size_t merger_index, const MergerStatus* status) {
+  const auto version = status != nullptr ? std::pair(status->run_id, status->settings_count)
+                                         : std::pair<std::uint64_t, std::uint64_t>{};
+  if (settings_versions_[merger_index] == version) {
+    return {};
+  }
+  const Result<StreamSettings> settings = peers_.fetch_settings(merger_index);
+  if (!settings && status != nullptr) {
+    return tl::unexpected(settings.error());
+  }
+  settings_versions_[merger_index] = version;
+  const std::scoped_lock lock(state_.mutex);
+  state_.tracker->observe_peer(merger_index,
+                               settings && settings->grid == grid_ ? &*settings : nullptr);
+  state_.tracker->update_scheduler(*state_.scheduler);
+  const SourceRecord* record =
+      state_.tracker->get_settings().table.find_differing_record(state_.options.sources);
+  state_.log.report_condition(
+      "--sources", record == nullptr ? ""
+                                     : fmt::format("the stream has another line for {}, so slices "
+                                                   "may wait for that source",
+                                                   record->name));
+  return {};
+}
+
+Result<> PeerMonitor::poll_peers() {
+  std::vector<MergerSet::Status> statuses = peers_.poll_statuses(grid_);
+  std::vector<bool> has_run(statuses.size(), true);
+  for (std::size_t index = 0; index < statuses.size(); ++index) {
+    if (MergerSet::Status& status = statuses[index]; status) {
+      status = fetch_settings(index, &*status).map([&status] { return *status; });
+    } else if (has_run[index] = peers_.has_run(index); !has_run[index]) {
+      CURLEW_RETURN_IF_ERROR(fetch_settings(index, nullptr));
+    }
+  }
+  const std::scoped_lock lock(state_.mutex);
+  if (state_.is_stopping) {
+    return {};  // The reads were cancelled.
+  }
+  state_.tracker->update_scheduler(*state_.scheduler);
+  const StreamSettings& settings = state_.tracker->get_settings();
+  state_.log.report_condition(
+      "past slices", settings.unconfirmed_end_slice <= settings.first_slice
+                         ? ""
+                         : "they wait for the unreachable peers, because only the peers know which "
+                           "sources the stream has had");
+  for (std::size_t index = 0; index < statuses.size(); ++index) {
+    if (const MergerSet::Status& status = statuses[index]; index != state_.options.merger_index) {
+      state_.scheduler->observe_peer(index, status ? &*status : nullptr, has_run[index]);
+      report_peer(index, status);
+    }
+  }
+  state_.job_condition.notify_one();
+  return {};
+}
+
+void PeerMonitor::report_peer(std::size_t merger_index, const MergerSet::Status& status) {
+  const PeerTracker& peers = state_.scheduler->get_peers();
+  std::string problem;
+  if (!status) {
+    problem = status.error().message;
+  } else if (!peers.is_compatible(merger_index, *status)) {
+    problem = fmt::format("it runs as merger {} of {}, so its slices are taken over",
+                          status->merger_index, status->merger_count);
+  } else if (!peers.is_available(merger_index)) {
+    problem = "it has stopped or lost its sources, so its slices are taken over";
+  }
+  state_.log.report_condition(fmt::format("merger {}", merger_index), problem);
+}
+
+void PeerMonitor::fetch_observations(std::size_t merger_index) {
+  if (const std::scoped_lock lock(state_.mutex);
+      !state_.scheduler->get_peers().is_reachable(merger_index)) {
+    return;
+  }
+  const auto observations = peers_.fetch_observations(merger_index);
+  if (observations) {
+    observations_.add_observations(*observations);
+  }
+  if (const std::scoped_lock lock(state_.mutex); !state_.is_stopping) {
+    state_.log.report_condition(fmt::format("observations of merger {}", merger_index),
+                                observations ? "" : observations.error().message);
+  }
+}
+
+Result<> PeerMonitor::exchange_observations() {
+  if (const std::size_t peer_count = state_.options.merger_locations.size() - 1; peer_count > 0) {
+    fetch_observations((state_.options.merger_index + 1 + exchange_count_++ % peer_count) %
+                       (peer_count + 1));
+  }
+  return observations_.save_observations();
+}
+
+}  // namespace curlew

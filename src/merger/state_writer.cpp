@@ -1,0 +1,105 @@
+#include "merger/state_writer.h"
+
+#include "merger/checkpoint_store.h"
+
+namespace curlew {
+namespace {
+
+constexpr std::chrono::milliseconds kHeartbeatInterval{190};
+
+}  // namespace
+
+Result<> StateWriter::save_settings() {
+  std::unique_lock lock(state_.mutex);
+  const std::uint64_t change_count = state_.tracker->get_change_count();
+  if (change_count == saved_change_count_) {
+    return {};
+  }
+  StreamSettings settings = state_.tracker->get_settings();
+  lock.unlock();
+  CURLEW_RETURN_IF_ERROR(store_.write_settings(settings));
+  // The retention moves the first slice all the time, and the peers need not read that.
+  saved_settings_.first_slice = settings.first_slice;
+  settings_count_ += settings != saved_settings_ ? 1 : 0;
+  saved_settings_ = std::move(settings);
+  saved_change_count_ = change_count;
+  return {};
+}
+
+Result<> StateWriter::publish_status() {
+  const std::scoped_lock status_lock(status_mutex_);
+  status_time_ = std::chrono::steady_clock::now();
+  std::unique_lock lock(state_.mutex);
+  SettingsTracker& tracker = *state_.tracker;
+  MergerStatus status = state_.scheduler->update_status();
+  tracker.set_first_slice(std::min(status.first_slice, tracker.get_settings().first_slice));
+  status.is_refilling = tracker.get_settings().is_refilling;
+  lock.unlock();
+  CURLEW_RETURN_IF_ERROR(save_settings());
+  status.settings_count = settings_count_;
+  status.progress_count = state_.progress_count;
+  return store_.write_status(status);
+}
+
+Result<> StateWriter::publish_heartbeat() {
+  {
+    const std::scoped_lock status_lock(status_mutex_);
+    const std::scoped_lock lock(state_.mutex);
+    if (std::chrono::steady_clock::now() < status_time_ + kHeartbeatInterval &&
+        !state_.scheduler->has_new_delegation()) {
+      return {};
+    }
+  }
+  return publish_status();
+}
+
+Result<> StateWriter::replace_checkpoint() {
+  std::unique_lock lock(state_.mutex);
+  const SchedulerCheckpoint checkpoint = state_.tracker->make_checkpoint(*state_.scheduler);
+  lock.unlock();
+  // The next run does not repeat the jobs from which the table has learned.
+  std::unique_lock status_lock(status_mutex_);
+  CURLEW_RETURN_IF_ERROR(save_settings());
+  status_lock.unlock();
+  CURLEW_RETURN_IF_ERROR(write_checkpoint(store_.get_directory(), checkpoint));
+  lock.lock();
+  state_.scheduler->confirm_checkpoint();
+  return {};
+}
+
+Result<> StateWriter::save_checkpoint() {
+  const std::scoped_lock checkpoint_lock(checkpoint_mutex_);
+  return replace_checkpoint();
+}
+
+bool StateWriter::needs_checkpoint(std::int64_t slice) {
+  const std::scoped_lock lock(state_.mutex);
+  return state_.scheduler->needs_checkpoint(slice);
+}
+
+Result<> StateWriter::prepare_job(std::int64_t slice) {
+  if (!needs_checkpoint(slice)) {
+    return {};
+  }
+  const std::scoped_lock checkpoint_lock(checkpoint_mutex_);
+  return needs_checkpoint(slice) ? replace_checkpoint() : Result<>{};
+}
+
+Result<> StateWriter::apply_retention() {
+  if (!state_.options.retention) {
+    return {};
+  }
+  std::unique_lock status_lock(status_mutex_);
+  std::unique_lock lock(state_.mutex);
+  const std::int64_t first_slice = state_.scheduler->get_oldest_used_slice();
+  state_.tracker->set_first_slice(
+      std::max(first_slice, state_.tracker->get_settings().first_slice));
+  lock.unlock();
+  // A longer retention must not make a later run take the removed slices for lost. If the disk is
+  // full, the next status repeats this write.
+  std::ignore = save_settings();
+  status_lock.unlock();
+  return store_.remove_expired_slices(first_slice);
+}
+
+}  // namespace curlew
