@@ -59,7 +59,8 @@ class ThreadedMerger final : public MergerService {
 
   Result<> start_threads() {
     CURLEW_RETURN_IF_ERROR(load_stream());
-    peer_monitor_.emplace(state_, *peers_, *observations_, grid_);
+    create_context();
+    peer_monitor_.emplace(state_, context_);
     CURLEW_RETURN_IF_ERROR(peer_monitor_->poll_peers());
     for (std::size_t index = 0; index < options_.merger_locations.size(); ++index) {
       peer_monitor_->fetch_observations(index);
@@ -78,7 +79,6 @@ class ThreadedMerger final : public MergerService {
     start_timer(kCheckpointInterval, [this] { return writer_.save_checkpoint(); });
     start_timer(kPeerPollInterval, [this] { return poll_sources(); });
     threads_.emplace_back([this] { locate_stored_slices(); });
-    create_context();
     for (std::size_t index = 0; index < new_job_count_ + kMaxCopyJobCount + kMaxBackgroundJobCount;
          ++index) {
       threads_.emplace_back([this] { run_jobs(state_, context_, writer_); });
@@ -205,7 +205,6 @@ class ThreadedMerger final : public MergerService {
                 .pending_fetch_size = &pending_fetch_size_,
                 .seal_timeout = options_.seal_timeout,
                 .source_timeout = options_.source_timeout,
-                .max_job_memory_size = buffer_memory_size_ / 4 * 3 / new_job_count_,
                 .merge_queue = &merge_queue_,
                 .observe_listings = std::bind_front(&ThreadedMerger::observe_listings, this),
                 .progress_count = &state_.progress_count};
@@ -293,16 +292,16 @@ class ThreadedMerger final : public MergerService {
   const std::size_t new_job_count_ = options_.thread_count + kExtraJobCount;
   std::size_t buffer_memory_size_ = 0;  ///< What the connections leave of the limit.
   const SliceStore store_;
-  StateWriter writer_{state_, store_};
   std::unique_ptr<SourceSet> source_set_;
   std::optional<ObservationStore> observations_;
   std::unique_ptr<MergerSet> peers_;
-  std::optional<PeerMonitor> peer_monitor_;
   MergeQueue merge_queue_{static_cast<int>(options_.thread_count)};
   std::atomic<std::uint64_t> pending_fetch_size_ = 0;
   AbsentFiles absent_files_;
   SliceGrid grid_;
   BuilderContext context_;
+  StateWriter writer_{state_, context_};
+  std::optional<PeerMonitor> peer_monitor_;
   std::condition_variable timer_condition_;
   std::vector<std::jthread> threads_;
 };

@@ -8,14 +8,14 @@ Result<> PeerMonitor::fetch_settings(std::size_t merger_index, const MergerStatu
   if (settings_versions_[merger_index] == version) {
     return {};
   }
-  const Result<StreamSettings> settings = peers_.fetch_settings(merger_index);
+  const Result<StreamSettings> settings = context_.peers->fetch_settings(merger_index);
   if (!settings && status != nullptr) {
     return tl::unexpected(settings.error());
   }
   settings_versions_[merger_index] = version;
   const std::scoped_lock lock(state_.mutex);
   state_.tracker->observe_peer(merger_index,
-                               settings && settings->grid == grid_ ? &*settings : nullptr);
+                               settings && settings->grid == context_.grid ? &*settings : nullptr);
   state_.tracker->update_scheduler(*state_.scheduler);
   const SourceRecord* record =
       state_.tracker->get_settings().table.find_differing_record(state_.options.sources);
@@ -28,16 +28,16 @@ Result<> PeerMonitor::fetch_settings(std::size_t merger_index, const MergerStatu
 }
 
 Result<> PeerMonitor::poll_peers() {
-  std::vector<MergerSet::Status> statuses = peers_.poll_statuses(grid_);
+  std::vector<MergerSet::Status> statuses = context_.peers->poll_statuses(context_.grid);
   std::vector<bool> has_run(statuses.size(), true);
   for (std::size_t index = 0; index < statuses.size(); ++index) {
     if (MergerSet::Status& status = statuses[index]; status) {
       status = fetch_settings(index, &*status).map([&status] { return *status; });
-    } else if (has_run[index] = peers_.has_run(index); !has_run[index]) {
+    } else if (has_run[index] = context_.peers->has_run(index); !has_run[index]) {
       CURLEW_RETURN_IF_ERROR(fetch_settings(index, nullptr));
     }
   }
-  const std::scoped_lock lock(state_.mutex);
+  std::unique_lock lock(state_.mutex);
   if (state_.is_stopping) {
     return {};  // The reads were cancelled.
   }
@@ -48,14 +48,32 @@ Result<> PeerMonitor::poll_peers() {
                          ? ""
                          : "they wait for the unreachable peers, because only the peers know which "
                            "sources the stream has had");
+  std::map<std::size_t, std::vector<RunningSlice>> copied_slices;
   for (std::size_t index = 0; index < statuses.size(); ++index) {
     if (const MergerSet::Status& status = statuses[index]; index != state_.options.merger_index) {
       state_.scheduler->observe_peer(index, status ? &*status : nullptr, has_run[index]);
       report_peer(index, status);
+      copied_slices.emplace(index, select_copied_slices(index, status));
     }
   }
   state_.job_condition.notify_one();
+  lock.unlock();
+  for (const auto& [index, slices] : copied_slices) {
+    context_.copier->observe_outputs(context_.peers->get_transport(index), *context_.store, slices);
+  }
   return {};
+}
+
+std::vector<RunningSlice> PeerMonitor::select_copied_slices(std::size_t merger_index,
+                                                            const MergerSet::Status& status) const {
+  std::vector<RunningSlice> slices;
+  if (status && state_.scheduler->get_peers().is_available(merger_index)) {
+    std::ranges::copy_if(status->running_slices, std::back_inserter(slices),
+                         [this](const RunningSlice& slice) {
+                           return state_.scheduler->is_holder(slice.slice_index);
+                         });
+  }
+  return slices;
 }
 
 void PeerMonitor::report_peer(std::size_t merger_index, const MergerSet::Status& status) {
@@ -77,9 +95,9 @@ void PeerMonitor::fetch_observations(std::size_t merger_index) {
       !state_.scheduler->get_peers().is_reachable(merger_index)) {
     return;
   }
-  const auto observations = peers_.fetch_observations(merger_index);
+  const auto observations = context_.peers->fetch_observations(merger_index);
   if (observations) {
-    observations_.add_observations(*observations);
+    context_.observations->add_observations(*observations);
   }
   if (const std::scoped_lock lock(state_.mutex); !state_.is_stopping) {
     state_.log.report_condition(fmt::format("observations of merger {}", merger_index),
@@ -92,7 +110,7 @@ Result<> PeerMonitor::exchange_observations() {
     fetch_observations((state_.options.merger_index + 1 + exchange_count_++ % peer_count) %
                        (peer_count + 1));
   }
-  return observations_.save_observations();
+  return context_.observations->save_observations();
 }
 
 }  // namespace curlew

@@ -17,7 +17,7 @@ Result<> StateWriter::save_settings() {
   }
   StreamSettings settings = state_.tracker->get_settings();
   lock.unlock();
-  CURLEW_RETURN_IF_ERROR(store_.write_settings(settings));
+  CURLEW_RETURN_IF_ERROR(context_.store->write_settings(settings));
   // The retention moves the first slice all the time, and the peers need not read that.
   saved_settings_.first_slice = settings.first_slice;
   settings_count_ += settings != saved_settings_ ? 1 : 0;
@@ -38,7 +38,8 @@ Result<> StateWriter::publish_status() {
   CURLEW_RETURN_IF_ERROR(save_settings());
   status.settings_count = settings_count_;
   status.progress_count = state_.progress_count;
-  return store_.write_status(status);
+  context_.outputs->describe_outputs(status.running_slices);
+  return context_.store->write_status(status);
 }
 
 Result<> StateWriter::publish_heartbeat() {
@@ -61,7 +62,7 @@ Result<> StateWriter::replace_checkpoint() {
   std::unique_lock status_lock(status_mutex_);
   CURLEW_RETURN_IF_ERROR(save_settings());
   status_lock.unlock();
-  CURLEW_RETURN_IF_ERROR(write_checkpoint(store_.get_directory(), checkpoint));
+  CURLEW_RETURN_IF_ERROR(write_checkpoint(context_.store->get_directory(), checkpoint));
   lock.lock();
   state_.scheduler->confirm_checkpoint();
   return {};
@@ -99,7 +100,7 @@ Result<> StateWriter::apply_retention() {
   // full, the next status repeats this write.
   std::ignore = save_settings();
   status_lock.unlock();
-  return store_.remove_expired_slices(first_slice);
+  return context_.store->remove_expired_slices(first_slice);
 }
 
 }  // namespace curlew

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "merger/merger_state.h"
-#include "merger/slice_store.h"
+#include "merger/slice_builder.h"
 
 namespace curlew {
 
@@ -9,7 +9,8 @@ namespace curlew {
 /// caller must not hold the state's mutex.
 class StateWriter {
  public:
-  StateWriter(MergerState& state, const SliceStore& store) : state_(state), store_(store) {}
+  StateWriter(MergerState& state, const BuilderContext& context)
+      : state_(state), context_(context) {}
 
   [[nodiscard]] Result<> publish_status();
   /// Publishes the status if a heartbeat is due, or if a peer waits for it.
@@ -27,7 +28,7 @@ class StateWriter {
   [[nodiscard]] bool needs_checkpoint(std::int64_t slice);
 
   MergerState& state_;
-  const SliceStore& store_;
+  const BuilderContext& context_;
 
   std::mutex checkpoint_mutex_;  ///< Guards that file. Precedes `status_mutex_`.
   /// Guards the files of the status and the settings, and the members below. Precedes the state's.
