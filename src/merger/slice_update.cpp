@@ -16,8 +16,9 @@ constexpr std::size_t kMinRefreshedVersionCount = 16;
 
 /// What the earlier attempts of a job could not read.
 struct FailedInputs {
-  std::set<std::pair<std::size_t, std::uint64_t>> data;  ///< The merger's index, and SliceData::id.
-  std::map<StampFileId, std::string> replaced_files;     ///< With the error.
+  /// By the merger's index and SliceData::id: the problem, until it is reported.
+  std::map<std::pair<std::size_t, std::uint64_t>, std::string> data;
+  std::map<StampFileId, std::string> replaced_files;  ///< With the error.
 };
 
 bool overlaps_gap(const StreamInterval& slice, const SourceListing& listing,
@@ -78,8 +79,8 @@ class SliceUpdate {
           (needs_merge || !revision.is_local)) {
         CURLEW_ASSIGN_OR_RETURN(std::string problem, io_.load_data(revision));
         if (!problem.empty()) {
-          outcome.warnings.push_back(std::move(problem));
-          failed_inputs_.data.emplace(revision.merger_index, revision.manifest.data.id);
+          failed_inputs_.data[{revision.merger_index, revision.manifest.data.id}] =
+              std::move(problem);
           return false;
         }
       }
@@ -446,12 +447,18 @@ Result<SliceOutcome> update_slice(const SliceJob& job, std::span<const StreamSou
   for (bool is_finished = false; !is_finished;) {
     CURLEW_ASSIGN_OR_RETURN(RevisionList list, io.fetch_revisions());
     const std::size_t ignored_count = std::erase_if(list.revisions, [&](const auto& revision) {
-      const bool has_failed =
-          failed_inputs.data.contains({revision.merger_index, revision.manifest.data.id});
-      if (has_failed && revision.is_local) {
+      const auto failure =
+          failed_inputs.data.find({revision.merger_index, revision.manifest.data.id});
+      if (failure == failed_inputs.data.end()) {
+        return false;
+      }
+      if (!failure->second.empty()) {
+        outcome.warnings.push_back(std::exchange(failure->second, {}));
+      }
+      if (revision.is_local) {
         list.lost_manifest = revision.manifest;
       }
-      return has_failed;
+      return true;
     });
     outcome.needs_retry = list.has_failure || ignored_count > 0;
     std::ranges::move(list.warnings, std::back_inserter(outcome.warnings));

@@ -128,12 +128,16 @@ BatchEncoder StreamPrinter::make_encoder(const SliceDirectory& directory) const 
 }
 
 Result<> StreamPrinter::print_events(FollowedSlice& slice) {
-  if (slice.manifest.data.totals.event_count == 0) {
+  const SliceTotals& totals = slice.manifest.data.totals;
+  if (totals.event_count == 0) {
     return {};
   }
   SliceReader& reader = *slice.events;
   const BatchEncoder encode_batch = make_encoder(reader.get_directory());
   const bool is_complete = slice.manifest.get_state() == SourceState::kComplete;
+  if (!is_complete || totals.uncertain_count == totals.event_count) {
+    reader.assume_uncertain_events();
+  }
   reader.seek_time(interval_.begin_ns);
   EventBatch batch;
   std::vector<char> buffer;

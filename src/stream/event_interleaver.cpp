@@ -24,9 +24,18 @@ void interleave_events(std::span<std::span<const StampedEvent>> streams, EventBa
       return;
     }
     std::span<const StampedEvent>& events = streams[index];
-    const auto end = std::ranges::find_if(events, [&](const StampedEvent& event) {
-      return Key{event.get_time_ns(), event.source_index, index} > second;
-    });
+    const auto precedes_second = [&](const StampedEvent& event) {
+      return Key{event.get_time_ns(), event.source_index, index} < second;
+    };
+    // Runs have one event if the streams are equally busy, and thousands if one is a late host's.
+    std::size_t limit = 1;
+    while (limit < events.size() && precedes_second(events[limit])) {
+      limit *= 2;
+    }
+    const auto end = std::partition_point(
+        events.begin() + static_cast<std::ptrdiff_t>(limit / 2 + 1),
+        events.begin() + static_cast<std::ptrdiff_t>(std::min(limit, events.size())),
+        precedes_second);
     output.events.insert(output.events.end(), events.begin(), end);
     events = {end, events.end()};
     if (events.empty()) {
@@ -48,7 +57,7 @@ void EventInterleaver::add_file_ends(const SliceSource& file, std::uint32_t file
   marker_.add_outside_ends(ends, file_index);
 }
 
-Result<> EventInterleaver::mark_next_events(EventBatch batch) {
+Result<bool> EventInterleaver::append_events(EventBatch& batch) {
   for (std::size_t index = 0; index < streams_.size(); ++index) {
     if (unread_events_[index].empty() && streams_[index]) {
       CURLEW_ASSIGN_OR_RETURN(unread_events_[index], streams_[index]());
@@ -57,9 +66,24 @@ Result<> EventInterleaver::mark_next_events(EventBatch batch) {
       }
     }
   }
-  batch.events.clear();
-  batch.may_have_unsynchronized_events = true;
+  const std::size_t previous_count = batch.events.size();
   interleave_events(unread_events_, batch);
+  batch.may_have_unsynchronized_events = true;
+  return batch.events.size() > previous_count;
+}
+
+Result<bool> EventInterleaver::read_unmarked_batch(EventBatch& batch) {
+  batch.events.clear();
+  return append_events(batch);
+}
+
+Result<> EventInterleaver::mark_next_events(EventBatch batch) {
+  // The marker examines a batch's first intervals closely, and then only their extremes.
+  constexpr std::size_t kMinEventCount = 12'000;
+  batch.events.clear();
+  for (bool has_more = true; has_more && batch.events.size() < kMinEventCount;) {
+    CURLEW_ASSIGN_OR_RETURN(has_more, append_events(batch));
+  }
   std::vector<OverlapMarker::MarkedBatch> batches;
   if (batch.events.empty()) {
     lookahead_ns_.reset();
@@ -70,7 +94,6 @@ Result<> EventInterleaver::mark_next_events(EventBatch batch) {
 }
 
 Result<bool> EventInterleaver::read_batch(EventBatch& batch) {
-  unread_events_.resize(streams_.size());
   while (true) {
     CURLEW_ASSIGN_OR_RETURN(std::optional<EventBatch> released,
                             marker_.release_batch(lookahead_ns_));

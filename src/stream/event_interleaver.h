@@ -18,7 +18,10 @@ class EventInterleaver {
                    std::size_t buffer_byte_count)
       : marker_(std::move(files), buffer_byte_count), lookahead_ns_(lookahead_ns) {}
 
-  void add_stream(EventStream stream) { streams_.push_back(std::move(stream)); }
+  void add_stream(EventStream stream) {
+    streams_.push_back(std::move(stream));
+    unread_events_.emplace_back();
+  }
 
   // These add the ends of a file's events outside the slice. A stream may call them: for those
   // before the slice in its first call, and for those after it in any.
@@ -29,8 +32,12 @@ class EventInterleaver {
 
   /// As SliceReader::read_batch().
   [[nodiscard]] Result<bool> read_batch(EventBatch& batch);
+  /// The same with the streams' own flags. A caller uses only one of the two.
+  [[nodiscard]] Result<bool> read_unmarked_batch(EventBatch& batch);
 
  private:
+  /// Returns false, and appends nothing, at the end.
+  Result<bool> append_events(EventBatch& batch);
   /// Reuses the memory of `batch`.
   Result<> mark_next_events(EventBatch batch);
 

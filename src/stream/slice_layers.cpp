@@ -95,12 +95,15 @@ class LayerDecoder final : public SliceReader::Decoder {
   Result<bool> read_batch(EventBatch& batch) override {
     EventInterleaver& interleaver = interleaver_ ? *interleaver_ : start_interleaver();
     do {
-      if (Result<bool> has_batch = interleaver.read_batch(batch); has_batch != true) {
+      if (Result<bool> has_batch =
+              marks_layers ? interleaver.read_batch(batch) : interleaver.read_unmarked_batch(batch);
+          has_batch != true) {
         return has_batch;
       }
       batch.events.erase(batch.events.begin(),
                          std::ranges::lower_bound(batch.events, min_time_ns_, {}, kGetTimeNs));
     } while (batch.events.empty());
+    batch.may_have_unsynchronized_events = combined_->directory.totals.unsynchronized_count > 0;
     return true;
   }
 
@@ -108,11 +111,11 @@ class LayerDecoder final : public SliceReader::Decoder {
   EventInterleaver& start_interleaver() {
     constexpr std::size_t kBufferByteCount = std::size_t{16} << 20;
     const SliceDirectory& directory = combined_->directory;
-    EventInterleaver& interleaver =
-        interleaver_.emplace(list_file_orders(directory.files),
-                             directory.totals.max_earliest_distance_ns, kBufferByteCount);
-    for (std::uint32_t index = 0; index < directory.files.size(); ++index) {
-      interleaver.add_file_ends(directory.files[index], index);
+    const auto files = marks_layers ? std::span(directory.files) : std::span<const SliceSource>{};
+    EventInterleaver& interleaver = interleaver_.emplace(
+        list_file_orders(files), directory.totals.max_earliest_distance_ns, kBufferByteCount);
+    for (std::uint32_t index = 0; index < files.size(); ++index) {
+      interleaver.add_file_ends(files[index], index);
     }
     for (std::size_t index = 0; index < layers_.size(); ++index) {
       // No earlier event overlaps one that is returned.
@@ -127,8 +130,11 @@ class LayerDecoder final : public SliceReader::Decoder {
     EventBatch& batch = batches_[layer_index];
     CURLEW_RETURN_IF_ERROR(layers_[layer_index].read_batch(batch));
     const std::uint32_t* const file_indices = combined_->file_indices[layer_index].data();
+    const std::uint64_t flag_bits = marks_layers ? 0 : StampedEvent::kUncertainBit;
     for (StampedEvent& event : batch.events) {
-      event.source_index = file_indices[event.source_index];
+      const std::uint64_t bits = event.get_attribute_bits();
+      event.set_attribute_bits((bits & ~std::uint64_t{UINT32_MAX}) | flag_bits |
+                               file_indices[static_cast<std::uint32_t>(bits)]);
     }
     return batch.events;
   }

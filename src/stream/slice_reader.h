@@ -28,6 +28,7 @@ class SliceReader {
     [[nodiscard]] virtual Result<bool> read_batch(EventBatch& batch) = 0;
 
     std::vector<bool> is_segment_skipped;
+    bool marks_layers = true;
   };
 
   /// Reads the directory. `name` is for error messages.
@@ -50,6 +51,10 @@ class SliceReader {
   void skip_segments(std::vector<bool> is_skipped) {
     decoder_->is_segment_skipped = std::move(is_skipped);
   }
+
+  /// Saves the search for conflicts between layers, by making every event of combined layers
+  /// uncertain. Precedes read_batch().
+  void assume_uncertain_events() { decoder_->marks_layers = false; }
 
   /// Makes read_batch() continue with the first event whose sort key is at least `time_ns`.
   void seek_time(std::int64_t time_ns) { decoder_->seek_time(time_ns); }

@@ -112,6 +112,9 @@ class LayerMergeTest : public testing::Test {
     SliceReader reader = combine_layers(clone_readers(layers_)).value();
     ASSERT_TRUE(std::ranges::equal(read_remaining_events(reader).value(), expected, {}, get_fields,
                                    get_fields));
+    if (revision_.totals.uncertain_count == revision_.totals.event_count) {
+      reader.assume_uncertain_events();
+    }
     reader.seek_time(seek_ns);
     const auto first = std::ranges::lower_bound(expected, seek_ns, {}, kGetTimeNs);
     ASSERT_TRUE(std::ranges::equal(read_remaining_events(reader).value(),
