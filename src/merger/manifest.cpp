@@ -6,6 +6,8 @@
 #include <array>
 #include <limits>
 
+#include "merger/name_lookup.h"
+
 namespace curlew {
 namespace {
 
@@ -167,8 +169,9 @@ SourceState SliceManifest::get_state() const {
 }
 
 bool SliceManifest::includes_events(const SliceManifest& other) const {
-  return std::ranges::all_of(other.sources, [this](const MergedSource& other_source) {
-    const MergedSource* source = find_source(other_source.name);
+  NameLookup lookup{std::span(sources)};
+  return std::ranges::all_of(other.sources, [&lookup](const MergedSource& other_source) {
+    const MergedSource* source = lookup.find_element(other_source.name);
     return std::ranges::all_of(other_source.files, [source](const MergedFile& other_file) {
       const MergedFile* file = source != nullptr ? source->find_file(other_file.id) : nullptr;
       return file != nullptr ? file->includes_bytes(other_file) : other_file.end_offset == 0;
@@ -177,13 +180,17 @@ bool SliceManifest::includes_events(const SliceManifest& other) const {
 }
 
 bool SliceManifest::includes_revision(const SliceManifest& other) const {
-  return std::ranges::all_of(other.sources, [this](const MergedSource& other_source) {
-    const MergedSource* source = find_source(other_source.name);
+  NameLookup lookup{std::span(sources)};
+  return std::ranges::all_of(other.sources, [&lookup](const MergedSource& other_source) {
+    const MergedSource* source = lookup.find_element(other_source.name);
     return source != nullptr && includes_source(*source, other_source);
   });
 }
 
 void join_sources(SliceManifest& manifest, std::span<const MergedSource> sources) {
+  if (sources.empty()) {
+    return;
+  }
   std::vector<MergedSource> joined;
   joined.reserve(std::max(manifest.sources.size(), sources.size()));
   auto own = manifest.sources.begin();

@@ -37,9 +37,15 @@ std::vector<bool> select_base_files(const MergeBase& base, const SliceDirectory&
     inputs_by_id.emplace(StampFileId{input.header.writer_id, input.header.file_index}, &input);
   }
   std::vector<bool> includes_file;
+  auto next_file = base.files.begin();
   for (const SliceSource& file : directory.files) {
     const SourceFileKey key = identify_file(file);
-    includes_file.push_back(std::ranges::binary_search(base.files, key));
+    // The two orders are nearly equal.
+    if (next_file == base.files.end() || *next_file != key) {
+      next_file = std::ranges::lower_bound(base.files, key);
+    }
+    includes_file.push_back(next_file != base.files.end() && *next_file == key);
+    next_file += includes_file.back() ? 1 : 0;
     if (const auto input = inputs_by_id.find(key.id);
         includes_file.back() && input != inputs_by_id.end() &&
         identify_file({input->second->source, input->second->header}) == key) {

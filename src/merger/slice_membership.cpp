@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "merger/file_update.h"
+#include "merger/name_lookup.h"
 
 namespace curlew {
 namespace {
@@ -77,10 +78,12 @@ std::vector<std::size_t> select_members(const SliceJob& job, std::span<const Str
                                         bool has_revision, SliceManifest& manifest) {
   std::vector<MergedSource> members;
   std::vector<std::size_t> indexes;
+  NameLookup source_lookup{std::span(manifest.sources)};
+  NameLookup line_lookup(lines);
   for (const SourceRecord& record : job.table->records) {
-    const MergedSource* source = manifest.find_source(record.name);
+    const MergedSource* source = source_lookup.find_element(record.name);
     MergedSource member = make_member(record, source, job.interval);
-    const StreamSource* line = find_source_line(lines, record.name);
+    const StreamSource* line = line_lookup.find_element(record.name);
     const JobSource* progress = can_read_source(record, line, source, job.interval)
                                     ? &job.sources[line - lines.data()]
                                     : nullptr;
@@ -105,8 +108,9 @@ std::vector<std::size_t> select_members(const SliceJob& job, std::span<const Str
     }
   }
   join_sources(manifest, members);
+  NameLookup record_lookup{std::span(job.table->records)};
   for (MergedSource& source : manifest.sources) {
-    if (const SourceRecord* record = job.table->find_record(source.name)) {
+    if (const SourceRecord* record = record_lookup.find_element(source.name)) {
       std::ranges::for_each(record->rollbacks, std::bind_front(apply_rollback, std::ref(source)));
     }
   }
@@ -133,23 +137,24 @@ bool is_own_time(const SliceJob& job, const StreamSource& line, const MergedSour
 
 void settle_members(const SliceJob& job, std::span<const StreamSource> lines,
                     SliceManifest& manifest, SliceOutcome& outcome) {
+  NameLookup record_lookup{std::span(job.table->records)};
+  NameLookup line_lookup(lines);
   for (MergedSource& source : manifest.sources) {
-    const SourceRecord* record = job.table->find_record(source.name);
+    const SourceRecord* record = record_lookup.find_element(source.name);
+    const StreamSource* line = line_lookup.find_element(source.name);
     // A table that lacks a name is outdated, unless the name was removed before version 2.
     if (record != nullptr ? record->is_retired : source.membership.edit_number == 0) {
       source.coverage = std::max(source.coverage, SourceState::kGap);
     }
     if (source.get_state() == SourceState::kMissing &&
-        (record == nullptr ||
-         !can_read_source(*record, find_source_line(lines, source.name), &source, job.interval))) {
+        (record == nullptr || !can_read_source(*record, line, &source, job.interval))) {
       outcome.lacks_unlisted_source = true;
     }
     if (record == nullptr) {
       continue;
     }
     // Events after a `to` also refute an edit that this merger does not know yet.
-    if (const StreamSource* line = find_source_line(lines, source.name);
-        has_events(source) &&
+    if (has_events(source) &&
         (record->is_after_lifetime(job.interval) ||
          (line != nullptr && line->lifetime.end_ns <= job.interval.begin_ns))) {
       source.membership.role = SourceRole::kExpected;

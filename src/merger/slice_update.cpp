@@ -4,7 +4,9 @@
 #include <map>
 #include <set>
 
+#include "merger/base_selection.h"
 #include "merger/file_update.h"
+#include "merger/name_lookup.h"
 #include "merger/slice_membership.h"
 
 namespace curlew {
@@ -69,10 +71,11 @@ class SliceUpdate {
     if (revisions_.empty() && !job_.is_owner) {
       return true;
     }
-    bases_ = select_bases();
     if (job_.is_owner) {
       list_new_blocks();
     }
+    bases_ = select_bases(revisions_, manifest_, !blocks_.empty());
+    omit_replaced_files();
     const bool needs_merge = bases_.size() != 1 || !blocks_.empty();
     for (const StoredRevision& revision : revisions_) {
       if (std::ranges::count(bases_, &revision.manifest, &MergeBase::manifest) != 0 &&
@@ -124,33 +127,15 @@ class SliceUpdate {
   }
 
  private:
-  /// Assigns each file to one revision that has all of it, and uses few revisions.
-  std::vector<MergeBase> select_bases() const {
-    const auto whole = std::ranges::find_if(revisions_, [this](const StoredRevision& revision) {
-      return revision.manifest.includes_events(manifest_);
-    });
-    const auto candidates = whole != revisions_.end() ? std::span(whole, 1) : std::span(revisions_);
-    std::vector<MergeBase> bases;
-    for (const StoredRevision& candidate : candidates) {
-      bases.push_back({.manifest = &candidate.manifest});
-    }
-    for (const MergedSource& source : manifest_.sources) {
-      for (const MergedFile& file : source.files) {
-        const auto has_file = [&](const MergeBase& base) {
-          const MergedSource* base_source = base.manifest->find_source(source.name);
-          const MergedFile* base_file =
-              base_source != nullptr ? base_source->find_file(file.id) : nullptr;
-          return base_file != nullptr && std::is_eq(base_file->compare_merged_bytes(file));
-        };
-        if (file.end_offset != 0) {
-          std::ranges::find_if(bases, has_file)->files.push_back({source.name, file.id});
+  /// A file that is merged again from its start comes from no base.
+  void omit_replaced_files() {
+    for (const NewBlocks& blocks : blocks_) {
+      if (const StampFileId id = blocks.ranges.front().file.get_id(); replaced_ends_.contains(id)) {
+        for (MergeBase& base : bases_) {
+          std::erase(base.files, SourceFileKey{blocks.source_name, id});
         }
       }
     }
-    if (bases.size() > 1) {
-      std::erase_if(bases, [](const MergeBase& base) { return base.files.empty(); });
-    }
-    return bases;
   }
 
   MergedSource& get_source(std::string_view name) {
@@ -184,9 +169,13 @@ class SliceUpdate {
   /// Returns the sources of which the slice may lack something, and that are not skipped.
   std::vector<std::size_t> select_stale_sources() {
     std::vector<std::size_t> stale_indexes;
-    for (const std::size_t index : select_members(job_, sources_, !revisions_.empty(), manifest_)) {
+    const std::vector<std::size_t> member_indexes =
+        select_members(job_, sources_, !revisions_.empty(), manifest_);
+    outcomes_.reserve(member_indexes.size());
+    NameLookup lookup{std::span(manifest_.sources)};
+    for (const std::size_t index : member_indexes) {
       SourceOutcome& outcome = outcomes_.emplace_back(SourceOutcome{.source_index = index});
-      const MergedSource& source = get_source(sources_[index].name);
+      const MergedSource& source = *lookup.find_element(sources_[index].name);
       outcome.is_complete = source.get_state() == SourceState::kComplete;
       if (!is_stale(source, job_.sources[index].listing.get())) {
         outcome.version = source.version;
@@ -198,16 +187,27 @@ class SliceUpdate {
     return stale_indexes;
   }
 
-  void list_new_blocks() {
-    listed_indexes_ = select_stale_sources();
-    listings_ = io_.list_sources(listed_indexes_);
+  void find_holders() {
+    std::vector<StampFileId> listed_ids;
+    for (const Result<SourceListing>& listing : listings_) {
+      for (std::size_t index = 0; listing && index < listing->ranges.size(); ++index) {
+        listed_ids.push_back(listing->ranges[index].file.get_id());
+      }
+    }
+    std::ranges::sort(listed_ids);
     for (const MergedSource& source : manifest_.sources) {
       for (const MergedFile& file : source.files) {
-        if (file.end_offset != 0 && !listings_.empty()) {
+        if (file.end_offset != 0 && std::ranges::binary_search(listed_ids, file.id)) {
           holders_.emplace(file.id, &source.name);
         }
       }
     }
+  }
+
+  void list_new_blocks() {
+    listed_indexes_ = select_stale_sources();
+    listings_ = io_.list_sources(listed_indexes_);
+    find_holders();
     for (std::size_t position = 0; position < listings_.size(); ++position) {
       SourceOutcome& outcome = get_outcome(listed_indexes_[position]);
       outcome.was_contacted = true;
@@ -257,9 +257,6 @@ class SliceUpdate {
         record_unread_blocks(outcome, failure->second);
       } else if (can_replace_file(*file, ranges, listing)) {
         replaced_ends_.emplace(id, std::exchange(begin_offset, 0));
-        for (MergeBase& base : bases_) {
-          std::erase(base.files, SourceFileKey{blocks.source_name, id});
-        }
       } else {
         listing.has_gap = true;
       }
@@ -333,8 +330,9 @@ class SliceUpdate {
       }
     }
     if (merged) {
+      NameLookup lookup{std::span(manifest_.sources)};
       for (const auto& [file, event_count] : merged->event_counts) {
-        get_source(file.source).get_file(file.id).event_count = event_count;
+        lookup.find_element(file.source)->get_file(file.id).event_count = event_count;
       }
     }
   }
@@ -379,10 +377,13 @@ class SliceUpdate {
 
   /// The slice does not wait for a source that it has read only as a precaution.
   void end_needless_wait(SourceOutcome& outcome) {
+    if (outcome.version) {
+      return;
+    }
     const MergedSource& source = get_source(sources_[outcome.source_index].name);
     if (const auto& listing = job_.sources[outcome.source_index].listing;
-        !outcome.version && source.membership.role == SourceRole::kExcluded &&
-        source.files.empty() && listing && get_event_end_ns(*listing) <= job_.interval.begin_ns) {
+        source.membership.role == SourceRole::kExcluded && source.files.empty() && listing &&
+        get_event_end_ns(*listing) <= job_.interval.begin_ns) {
       outcome.version = listing->version;
     }
   }
@@ -422,7 +423,8 @@ class SliceUpdate {
   std::vector<std::size_t> listed_indexes_;
   std::vector<Result<SourceListing>> listings_;
   std::vector<NewBlocks> blocks_;
-  std::map<StampFileId, const std::string*> holders_;   ///< The source name of each merged file.
+  std::map<StampFileId, const std::string*>
+      holders_;  ///< The source name of each listed and merged file.
   std::map<StampFileId, std::uint64_t> listed_ends_;    ///< From the first source that lists it.
   std::map<StampFileId, std::uint64_t> replaced_ends_;  ///< Of the files that are merged again.
   std::set<std::size_t> unread_indexes_;  ///< The sources that have blocks which were not merged.
