@@ -188,23 +188,6 @@ RevisionList MergerSet::fetch_revisions(std::int64_t slice_index, SliceGrid grid
   return query.list_revisions();
 }
 
-Result<std::string> MergerSet::download_data(std::int64_t slice_index, std::size_t merger_index,
-                                             const SliceData& data,
-                                             const ByteWriteFunction& write_bytes) {
-  const DownloadRequest request{.mergers = {&get_transport(merger_index)},
-                                .name = get_data_name(slice_index, data),
-                                .end_offset = data.size};
-  std::uint32_t checksum = 0;
-  CURLEW_ASSIGN_OR_RETURN(std::string problem,
-                          download_range(request, [&](stamp_format::Bytes bytes) {
-                            checksum = libdeflate_crc32(checksum, bytes.data(), bytes.size());
-                            return write_bytes(bytes);
-                          }));
-  return problem.empty() && checksum != data.checksum
-             ? request.mergers[0]->get_location() + request.name + " has a wrong checksum"
-             : problem;
-}
-
 Result<> MergerSet::check_data_size(std::int64_t slice_index, std::size_t merger_index,
                                     const SliceData& data) {
   CURLEW_ASSIGN_OR_RETURN(const std::string problem,

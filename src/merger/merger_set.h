@@ -56,23 +56,9 @@ class MergerSet {
   [[nodiscard]] RevisionList fetch_revisions(std::int64_t slice_index, SliceGrid grid,
                                              SlowMergers slow_mergers = SlowMergers::kAwait);
 
-  /// Passes the data to `write_bytes`, and returns why it is not whole or has a wrong checksum, or
-  /// an empty string. An error is that of `write_bytes`.
-  [[nodiscard]] Result<std::string> download_data(std::int64_t slice_index,
-                                                  std::size_t merger_index, const SliceData& data,
-                                                  const ByteWriteFunction& write_bytes);
-  [[nodiscard]] Result<std::string> download_data(std::int64_t slice_index,
-                                                  const StoredRevision& revision,
-                                                  const ByteWriteFunction& write_bytes) {
-    return download_data(slice_index, revision.merger_index, revision.manifest.data, write_bytes);
-  }
-
   /// Fails unless the merger serves the last byte of `data`.
   [[nodiscard]] Result<> check_data_size(std::int64_t slice_index, std::size_t merger_index,
                                          const SliceData& data);
-  [[nodiscard]] Result<> check_data_size(std::int64_t slice_index, const StoredRevision& revision) {
-    return check_data_size(slice_index, revision.merger_index, revision.manifest.data);
-  }
 
   /// Fails the running reads and all later ones, so that every call returns soon.
   void cancel_reads();

@@ -20,7 +20,9 @@ constexpr std::chrono::seconds kRangeInactivityTimeout{4};
 constexpr std::chrono::milliseconds kMaxTimePerRecordByte{1};
 constexpr std::chrono::milliseconds kReadCheckInterval{20};
 constexpr std::chrono::seconds kSlowDataDuration{30};
-constexpr std::size_t kMaxMergerConnectionCount = 64;
+/// Each concurrent request needs a handshake. The client starts further ones if these take long.
+constexpr std::size_t kMaxActiveMergerRequestCount = 4;
+constexpr std::size_t kMaxIdleMergerConnectionCount = 48;
 /// Each read of a blocked file system keeps its thread.
 constexpr std::size_t kMaxDirectoryThreadCount = 256;
 constexpr std::size_t kMaxIdleDirectoryThreadCount = 16;
@@ -231,7 +233,8 @@ Result<std::unique_ptr<MergerTransport>> MergerTransport::create(
   if (location.find("://") != std::string::npos) {
     CURLEW_RETURN_IF_ERROR(check_http_url(location, credentials));
     CURLEW_ASSIGN_OR_RETURN(transport->client_,
-                            HttpClient::create(credentials, kMaxMergerConnectionCount, 0));
+                            HttpClient::create(credentials, kMaxActiveMergerRequestCount,
+                                               kMaxIdleMergerConnectionCount));
   }
   transport->location_ = std::move(location);
   return transport;

@@ -87,7 +87,11 @@ class MergerTransport {
 
   [[nodiscard]] const std::string& get_location() const { return location_; }
   [[nodiscard]] bool is_remote() const { return client_ != nullptr; }
-  /// Counts those that are neither finished nor destroyed.
+  /// Returns when a read last waited for the first lookup of the server's name.
+  [[nodiscard]] SteadyTime get_lookup_wait_time() const {
+    return is_remote() ? client_->get_lookup_wait_time() : SteadyTime{};
+  }
+  /// Counts the reads of small files that are neither finished nor destroyed.
   [[nodiscard]] std::size_t count_record_reads() const;
 
   /// Whether its last manifest took more than `kMaxResponseTime`.

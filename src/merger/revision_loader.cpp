@@ -10,6 +10,8 @@ namespace {
 
 /// After this time, revisions with other data files are downloaded beside the preferred one.
 constexpr std::chrono::seconds kOtherRevisionDelay{1};
+/// The directory takes three requests, so a smaller file is downloaded as a whole.
+constexpr std::uint64_t kMinPartlyReadSize = std::uint64_t{4} << 20;
 
 bool has_data_file(const StoredRevision& revision, std::uint64_t data_id) {
   return std::ranges::count(revision.manifest.list_data_files(), data_id, &SliceData::id) != 0;
@@ -17,14 +19,22 @@ bool has_data_file(const StoredRevision& revision, std::uint64_t data_id) {
 
 }  // namespace
 
+RevisionLoader::DownloadKey RevisionLoader::get_key(const SliceManifest& manifest,
+                                                    const SliceData& file) const {
+  // The flags of combined layers also depend on events outside of the interval.
+  return {file.id, manifest.lower_layers.empty() && file.size >= kMinPartlyReadSize &&
+                       (interval_.begin_ns > manifest.interval.begin_ns ||
+                        interval_.end_ns < manifest.interval.end_ns)};
+}
+
 void RevisionLoader::set_revisions(std::vector<StoredRevision> revisions, bool needs_data) {
   revisions_ = std::move(revisions);
   needs_data_ = needs_data;
-  attempted_ids_.clear();
+  attempted_keys_.clear();
   // While no merger offers a revision, as during an outage, the partial downloads stay.
   std::erase_if(downloads_, [this](const auto& download) {
     return has_revision() && std::ranges::none_of(revisions_, [&](const StoredRevision& revision) {
-             return has_data_file(revision, download.first);
+             return has_data_file(revision, download.first.first);
            });
   });
 }
@@ -55,10 +65,13 @@ std::vector<MergerTransport*> RevisionLoader::list_holders(const SliceData& file
 Result<std::optional<std::string>> RevisionLoader::advance_revision(const SliceManifest& manifest) {
   bool is_running = false;
   for (const SliceData& file : manifest.list_data_files()) {
+    const DownloadKey key = get_key(manifest, file);
     DataDownload& download =
-        downloads_.try_emplace(file.id, get_data_name(slice_index_, file), file, signal_)
+        downloads_
+            .try_emplace(key, get_data_name(slice_index_, file), file,
+                         key.second ? std::optional(interval_) : std::nullopt, signal_)
             .first->second;
-    if (attempted_ids_.insert(file.id).second) {
+    if (attempted_keys_.insert(key).second) {
       download.start_attempt(list_holders(file));
     }
     std::optional<Result<std::string>> result = download.get_result();
@@ -96,10 +109,10 @@ Result<std::optional<SliceReader>> RevisionLoader::open_events() const {
     return std::nullopt;
   }
   std::vector<SliceReader> layers;
-  for (const SliceData& file : revisions_.front().manifest.list_data_files()) {
+  const SliceManifest& manifest = revisions_.front().manifest;
+  for (const SliceData& file : manifest.list_data_files()) {
     CURLEW_ASSIGN_OR_RETURN(SliceReader layer,
-                            SliceReader::open_slice(get_data_name(slice_index_, file), file.size,
-                                                    downloads_.at(file.id).make_read_function()));
+                            downloads_.at(get_key(manifest, file)).open_reader());
     layers.push_back(std::move(layer));
   }
   return combine_layers(std::move(layers));

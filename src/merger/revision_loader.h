@@ -12,8 +12,13 @@ namespace curlew {
 /// Downloads any one of the revisions that a reader may take of a slice, without blocking.
 class RevisionLoader {
  public:
-  RevisionLoader(MergerSet& mergers, std::int64_t slice_index, std::shared_ptr<ReadSignal> signal)
-      : mergers_(mergers), slice_index_(slice_index), signal_(std::move(signal)) {}
+  /// It may omit events outside of `interval`.
+  RevisionLoader(MergerSet& mergers, std::int64_t slice_index, StreamInterval interval,
+                 std::shared_ptr<ReadSignal> signal)
+      : mergers_(mergers),
+        slice_index_(slice_index),
+        interval_(interval),
+        signal_(std::move(signal)) {}
 
   /// `revisions` have the same events, and the preferred one is the first. It keeps what it has
   /// downloaded of their data files. Without `needs_data`, the first one is loaded at once.
@@ -37,18 +42,23 @@ class RevisionLoader {
   [[nodiscard]] Result<std::optional<SliceReader>> open_events() const;
 
  private:
+  /// SliceData::id, and whether only the segments that overlap `interval_` are downloaded.
+  using DownloadKey = std::pair<std::uint64_t, bool>;
+
+  [[nodiscard]] DownloadKey get_key(const SliceManifest& manifest, const SliceData& file) const;
   /// Returns std::nullopt while a download runs, and then why one has failed, or an empty string.
   [[nodiscard]] Result<std::optional<std::string>> advance_revision(const SliceManifest& manifest);
   [[nodiscard]] std::vector<MergerTransport*> list_holders(const SliceData& file) const;
 
   MergerSet& mergers_;
   std::int64_t slice_index_;
+  StreamInterval interval_;
   std::shared_ptr<ReadSignal> signal_;
   std::vector<StoredRevision> revisions_;
   bool needs_data_ = false;
-  std::map<std::uint64_t, DataDownload> downloads_;  ///< By SliceData::id.
-  std::set<std::uint64_t> attempted_ids_;            ///< Since set_revisions().
-  SteadyTime start_time_;                            ///< Of the first download.
+  std::map<DownloadKey, DataDownload> downloads_;
+  std::set<DownloadKey> attempted_keys_;  ///< Since set_revisions().
+  SteadyTime start_time_;                 ///< Of the first download.
 };
 
 }  // namespace curlew

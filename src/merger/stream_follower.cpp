@@ -11,6 +11,8 @@ namespace {
 using SteadyClock = std::chrono::steady_clock;
 
 constexpr std::chrono::milliseconds kStatusPollInterval{20};
+/// On average. It lengthens the poll interval for many mergers.
+constexpr std::chrono::milliseconds kMinStatusRequestGap{2};
 constexpr std::chrono::milliseconds kSliceRetryInterval{500};
 constexpr std::chrono::seconds kStartTimeout{10};
 constexpr std::chrono::seconds kWaitWarningInterval{10};
@@ -29,7 +31,7 @@ std::string format_slice_start(SliceGrid grid, std::int64_t slice_index) {
 }  // namespace
 
 Result<StreamStart> wait_for_stream(MergerSet& mergers) {
-  for (const auto deadline = SteadyClock::now() + kStartTimeout;;) {
+  for (auto deadline = SteadyClock::now() + kStartTimeout;;) {
     const std::vector<MergerSet::Status> statuses = mergers.fetch_statuses(std::nullopt);
     std::optional<StreamStart> start;
     for (const MergerSet::Status& status : statuses) {
@@ -43,6 +45,10 @@ Result<StreamStart> wait_for_stream(MergerSet& mergers) {
     }
     if (start) {
       return *start;
+    }
+    for (std::size_t index = 0; index < statuses.size(); ++index) {
+      deadline =
+          std::max(deadline, mergers.get_transport(index).get_lookup_wait_time() + kStartTimeout);
     }
     if (SteadyClock::now() > deadline) {
       return make_failure("no merger is reachable: {}", statuses.front().error().message);
@@ -95,7 +101,7 @@ Result<> StreamFollower::poll_changes() {
   if (now > poll_time_ + kSliceRetryInterval) {
     changed_slices_.insert_range({next_slice_, std::min(next_slice_ + 1, window_end_)});
   }
-  poll_time_ = now + kStatusPollInterval;
+  poll_time_ = now + std::max(kStatusPollInterval, std::ssize(statuses_) * kMinStatusRequestGap);
   if (now >= retry_time_ && (next_slice_ < slices_.end || !pending_slices_.empty())) {
     retry_time_ = now + kSliceRetryInterval;
     queue_retries();
@@ -197,7 +203,9 @@ void StreamFollower::start_query(std::int64_t slice_index) {
   if (position == active_slices_.end()) {
     position = active_slices_.emplace_hint(
         position, slice_index,
-        ActiveSlice{{slice_index, grid_, signal_}, {*mergers_, slice_index, signal_}});
+        ActiveSlice{
+            {slice_index, grid_, signal_},
+            {*mergers_, slice_index, {options_.from_ns.value_or(0), options_.to_ns}, signal_}});
   }
   ActiveSlice& active = position->second;
   active.query.request_manifests(mergers_->list_reachable_mergers(grid_));

@@ -33,7 +33,7 @@ struct FollowedSlice {
   /// An earlier revision was returned. This one includes it, except for sources with a gap.
   bool replaces_earlier = false;
   std::uint64_t added_event_count = 0;  ///< Since that one.
-  std::optional<SliceReader> events;
+  std::optional<SliceReader> events;    ///< It may lack those outside of `from_ns` and `to_ns`.
 };
 
 struct StreamStart {
@@ -41,7 +41,8 @@ struct StreamStart {
   std::int64_t first_slice = 0;
 };
 
-/// Waits up to 10 s for any merger's status. Refuses mergers with different slice lengths.
+/// Waits for any merger's status, for up to 10 s after the lookup of their names. Refuses mergers
+/// with different slice lengths.
 [[nodiscard]] Result<StreamStart> wait_for_stream(MergerSet& mergers);
 
 /// Follows the stream across its mergers. It returns each slice once, in order, and again for each

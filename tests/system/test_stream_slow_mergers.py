@@ -33,19 +33,33 @@ def stop_merged_stream(stream: DirectoryStream) -> None:
     stream.kill_process("merger1")
 
 
-@pytest.fixture
-def large_slice_output(stream: DirectoryStream) -> str:
-    """Stores a first slice of over 4 MiB on both mergers, and returns its rows."""
+def store_first_slice(stream: DirectoryStream, output_name: str) -> None:
+    """Runs a merger without peers until that slice is complete."""
+    (stream.directory / "sources").write_text("a a\nb b\n")
+    times = ["--from", stream.start_ns, "--to", stream.start_ns + SLICE_NS]
+    result = stream.run_command("stream", "--sources=sources", "--output-dir", output_name, *times)
+    assert result.returncode == 0, result.stderr
+
+
+def store_large_slice(stream: DirectoryStream, event_gap_ns: int) -> None:
     generator = random.Random(1)
     with curlew.StampWriter(stream.directory / "a/feed.stamps") as writer:
         # Random identifiers take 8 bytes each after compression.
-        for time_ns in range(stream.start_ns + 10**7, stream.start_ns + 49 * 10**7, 800):
+        for time_ns in range(stream.start_ns + 10**7, stream.start_ns + 49 * 10**7, event_gap_ns):
             stamp = curlew.Stamp(time_ns, time_ns - 100, time_ns + 100)
             writer.append_stamp(stamp, generator.getrandbits(64))
     stream.start_publishers()
+    # Once the file is wholly indexed, the first revision has all of it, and so no layers follow.
+    store_first_slice(stream, "scratch")
     stream.start_mergers()
     stop_merged_stream(stream)
     assert find_slice_file(stream, "merger0", "slice").stat().st_size > 4 << 20
+
+
+@pytest.fixture
+def large_slice_output(stream: DirectoryStream) -> str:
+    """Stores a first slice of over 4 MiB on both mergers, and returns its rows."""
+    store_large_slice(stream, 800)
     return stream.merge_files()
 
 
@@ -101,6 +115,31 @@ def test_download_with_a_wrong_checksum_is_repeated_from_each_copy(
         file.seek(3 << 20)
         file.write(bytes(100))
     check_output(stream, large_slice_output, "--merger=merger0", "--merger=merger1")
+
+
+def test_reader_of_a_part_of_a_slice_downloads_only_its_segments(stream: DirectoryStream) -> None:
+    store_large_slice(stream, 140)  # Four segments.
+    path = find_slice_file(stream, "merger0", "slice")
+
+    def check_rows(begin_ms: int, end_ms: int, *merger_options: str) -> None:
+        times = [
+            f"--from={stream.start_ns + begin_ms * 10**6}",
+            f"--to={stream.start_ns + end_ms * 10**6}",
+        ]
+        result = stream.run_command("follow", *merger_options, *times)
+        is_equal = result.stdout == stream.run_command("merge", "a/feed.stamps", *times).stdout
+        assert (result.returncode, is_equal) == (0, True), result.stderr
+
+    with serve_merger(stream.directory / "merger0") as server:
+        check_rows(1, 2, server.option)
+        check_rows(249, 251, server.option)
+    assert 0 < server.count_sent_bytes(path.name) < path.stat().st_size / 2
+    # A segment, and then the directory, is damaged in the first copy.
+    for offset in (path.stat().st_size // 2, path.stat().st_size - 20):
+        with path.open("r+b") as file:
+            file.seek(offset)
+            file.write(b"damage")
+        check_rows(150, 310, "--merger=merger0", "--merger=merger1")
 
 
 def test_reader_prefetches_manifests_and_data(stream: DirectoryStream) -> None:
@@ -178,11 +217,9 @@ def test_directory_that_blocks_stops_neither_a_reader_nor_a_peer(stream: Directo
     (stream.directory / "merger1").mkdir()
     os.mkfifo(stream.directory / "merger1/status")  # open(2) blocks.
     stream.start_publishers()
-    (stream.directory / "sources").write_text("a a\nb b\n")
+    # Without stored settings, past slices would wait for the peer.
+    store_first_slice(stream, "merger0")
     options = ["--sources=sources", "--output-dir=merger0", "--index=0", *stream.merger_options]
-    # A first run alone stores the settings, without which past slices would wait for the peer.
-    end_options = ["--from", stream.start_ns, "--to", stream.start_ns + SLICE_NS]
-    assert stream.run_command("stream", *options[:2], *end_options).returncode == 0
     stream.start_command("merger0", "stream", *options)
     stream.wait_for_output(stream.merge_files())
     stream.processes["merger0"].terminate()
@@ -192,9 +229,7 @@ def test_directory_that_blocks_stops_neither_a_reader_nor_a_peer(stream: Directo
 def test_subprocess_of_follow_stream_exits_with_its_application(stream: DirectoryStream) -> None:
     end_ns = stream.start_ns + SLICE_NS
     stream.start_publishers()
-    (stream.directory / "sources").write_text("a a\n")
-    options = ["--sources=sources", "--output-dir=merger", "--from", stream.start_ns]
-    assert stream.run_command("stream", *options, "--to", end_ns).returncode == 0
+    store_first_slice(stream, "merger")
     script = (
         "import curlew, sys\n"
         "for batch in curlew.follow_stream('merger', curlewctl=sys.argv[1]):\n"
