@@ -14,7 +14,7 @@ struct UninitializedAllocator : std::pmr::polymorphic_allocator<Word> {
   using std::pmr::polymorphic_allocator<Word>::polymorphic_allocator;
   using std::pmr::polymorphic_allocator<Word>::construct;
 
-  void construct(Word* /*word*/) const {}
+  void construct(Word* /*word*/) {}
   [[nodiscard]] UninitializedAllocator select_on_container_copy_construction() const { return {}; }
 };
 

@@ -5,11 +5,11 @@
 
 // Vectors of four 64-bit integers, in the notation that GCC and Clang share.
 
-// Compiles a function for AVX-512, AVX2 and any processor, and selects one when the program starts.
+// Compiles a function for AVX2 and any processor, and selects one when the program starts.
 // A sanitizer's runtime is not ready at that point.
 #if defined(__x86_64__) && !defined(__clang__) && !defined(__SANITIZE_THREAD__) && \
     !defined(__SANITIZE_ADDRESS__)
-#define CURLEW_SIMD_CLONES [[gnu::target_clones("arch=x86-64-v4", "arch=x86-64-v3", "default")]]
+#define CURLEW_SIMD_CLONES [[gnu::target_clones("arch=x86-64-v3", "default")]]
 #else
 #define CURLEW_SIMD_CLONES
 #endif

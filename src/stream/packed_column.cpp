@@ -48,26 +48,48 @@ CURLEW_SIMD_CLONES unsigned choose_width(const ColumnValues& column, std::size_t
   return best_width;
 }
 
-CURLEW_SIMD_CLONES void pack_bits(const ColumnValues& column, std::size_t count, unsigned width,
-                                  std::uint8_t* output) {
+/// Joins `kGroupSize` rows, which fit in a word, before each step that can end a word.
+template <unsigned kGroupSize>
+[[gnu::always_inline]] inline void pack_rows(const ColumnValues& column, std::size_t row_count,
+                                             unsigned width, std::uint8_t* output) {
   const std::uint64_t mask = make_low_mask(width);
+  const unsigned group_width = kGroupSize * width;
   Lanes word{};
   unsigned shift = 0;
-  for (std::size_t row = 0; row < count_rows(count); ++row) {
-    Lanes lanes;
-    load_lanes(&column.values[row * kLaneCount], lanes);
-    lanes &= mask;
-    word |= lanes << shift;
-    shift += width;
+  for (std::size_t row = 0; row < row_count; row += kGroupSize) {
+    Lanes group{};
+    for (std::size_t index = 0; index < kGroupSize; ++index) {
+      Lanes lanes;
+      load_lanes(&column.values[(row + kGroupSize - 1 - index) * kLaneCount], lanes);
+      // A vector of counts makes the shift one operation.
+      group = (index > 0 ? group << (Lanes{} + width) : group) | (lanes & mask);
+    }
+    word |= group << shift;
+    shift += group_width;
     if (shift >= kWordBitCount) {
       store_lanes(word, output);
       output += sizeof word;
       shift -= kWordBitCount;
-      word = lanes >> (width - shift - 1) >> 1;
+      word = group >> (group_width - shift - 1) >> 1;
     }
   }
   if (shift > 0) {
     store_lanes(word, output);
+  }
+}
+
+CURLEW_SIMD_CLONES void pack_bits(const ColumnValues& column, std::size_t count, unsigned width,
+                                  std::uint8_t* output) {
+  const std::size_t row_count = count_rows(count);
+  const auto fits_group = [&](unsigned size) {
+    return size * width <= kWordBitCount && row_count % size == 0;
+  };
+  if (fits_group(16)) {
+    pack_rows<16>(column, row_count, width, output);
+  } else if (fits_group(4)) {
+    pack_rows<4>(column, row_count, width, output);
+  } else {
+    pack_rows<1>(column, row_count, width, output);
   }
 }
 

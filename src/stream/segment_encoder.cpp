@@ -20,16 +20,14 @@ CURLEW_SIMD_CLONES std::uint64_t split_row_keys(std::span<const std::uint64_t> k
   const std::uint64_t file_mask = layout.get_file_index(UINT64_MAX);
   std::uint64_t key_bits = 0;
   std::uint64_t time_bits = 0;
-  const auto split_key = [&](std::size_t index) {
+  for (std::size_t index = 0; index < keys.size(); ++index) {
     const std::uint64_t key = input[index];
     key_bits |= key;
     files[index] = key >> RowKey::kFileShift & file_mask;
     earliest[index] = key & RowKey::kDistanceMask;
     latest[index] = key >> RowKey::kDistanceBitCount & RowKey::kDistanceMask;
-  };
-  split_key(0);
+  }
   for (std::size_t index = 1; index < keys.size(); ++index) {
-    split_key(index);
     time_bits |= times[index] =
         layout.get_time_offset_ns(input[index]) - layout.get_time_offset_ns(input[index - 1]);
   }

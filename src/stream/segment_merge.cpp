@@ -59,7 +59,8 @@ class SourceDecoder {
                                 return source.get_settled_time_ns() <= time_ns;
                               }));
       if (progress.event_count < quota / 2) {
-        step_ns_ = std::min(2 * step_ns_ + 1, UINT64_MAX / 2);
+        step_ns_ =
+            (std::min(step_ns_, UINT64_MAX / 16) + 1) * (progress.event_count < quota / 16 ? 8 : 2);
       } else if (progress.event_count >= quota && progress.has_repeated_source) {
         step_ns_ /= 4;
       }
@@ -212,23 +213,25 @@ class SegmentMerge {
   /// Returns false if too few events are within the horizon for a segment.
   Result<bool> run_round() {
     list_runs();
-    const std::optional<Horizon> horizon = decoder_.find_horizon();
-    const auto [horizon_ns, horizon_file] =
-        horizon.value_or(Horizon{TimeSlice::kMaxNs, UINT32_MAX});
-    const std::uint64_t event_count = count_leading_events(round_.runs, horizon_ns, horizon_file);
+    const std::optional<Horizon> unread_horizon = decoder_.find_horizon();
+    const bool has_ended = !unread_horizon;
+    const Horizon horizon = unread_horizon.value_or(Horizon{TimeSlice::kMaxNs, UINT32_MAX});
+    const std::uint64_t event_count =
+        count_leading_events(round_.runs, horizon.first, horizon.second);
     const std::size_t available_count =
-        (event_count + (horizon ? 0 : segment_event_count_ - 1)) / segment_event_count_;
+        (event_count + (has_ended ? segment_event_count_ - 1 : 0)) / segment_event_count_;
     // The last round takes a remainder, for which most threads would otherwise be idle.
-    const std::size_t segment_count = !horizon && available_count < 2 * round_segment_count_
+    const std::size_t segment_count = has_ended && available_count < 2 * round_segment_count_
                                           ? available_count
                                           : std::min(available_count, round_segment_count_);
-    is_finished_ = !horizon && segment_count == available_count;
+    is_finished_ = has_ended && segment_count == available_count;
     if (segment_count == 0) {
       return false;
     }
     std::vector<RunPositions> points(segment_count + 1);
     tbb::parallel_for(std::size_t{0}, points.size(), [&](std::size_t index) {
-      points[index] = find_rank(round_.runs, std::min(index * segment_event_count_, event_count));
+      points[index] = find_rank(round_.runs, std::min(index * segment_event_count_, event_count),
+                                horizon.first, event_count);
     });
     encoded_segments_.resize(std::max(encoded_segments_.size(), segment_count));
     std::vector<std::optional<std::int64_t>> certain_ends_ns(segment_count);

@@ -15,31 +15,54 @@ using slice_format::encode_zigzag;
 using stamp_format::PackedEvents;
 
 // journal/merge-segments.md has the measurements.
-constexpr std::size_t kEventsPerCursor = 14;
+constexpr std::size_t kEventsPerCursor = 12;
 constexpr std::size_t kMinRangeEventCount = 16'384;
 constexpr std::size_t kKeyVectorSize = 8;
+
+// The arrays of `key_memory_`. The first has the gathered keys.
+constexpr std::size_t kScratchArray = 1;
+constexpr std::size_t kEventIdArray = 2;
+constexpr std::size_t kKeyArrayCount = 3;
 
 static_assert(slice_format::kMaxSegmentEventCount <= RowKey::kEscapeBit);
 
 /// Makes the keys of a prefix of the `words` with times up to `max_offset_ns`, and returns its
-/// size. That is all of them, unless few words follow or one may need an escape. Reads words[-1],
-/// and overwrites up to `count` keys.
+/// size. That is all of them, unless few events follow or one may need an escape. Reads the event
+/// before `words`, and overwrites up to `count` keys. With a `kStride` of 2, each event has an
+/// identifier word, whose stored value goes to `event_ids`.
+template <std::size_t kStride>
 [[gnu::always_inline]] inline std::size_t encode_row_keys(
     const std::uint64_t* words, std::size_t count, std::uint64_t max_offset_ns,
-    std::uint64_t common_bits, unsigned time_shift, std::uint64_t* keys) {
+    std::uint64_t common_bits, unsigned time_shift, std::uint64_t* keys, std::uint64_t* event_ids) {
   using Fields [[gnu::vector_size(sizeof(Lanes))]] = std::int16_t;
   constexpr std::uint64_t kExcessBits = (PackedEvents::kDistanceMask - RowKey::kDistanceMask) *
                                         (std::uint64_t{1} << PackedEvents::kEarliestShift |
                                          std::uint64_t{1} << PackedEvents::kLatestShift);
   const auto is_included = [&](std::size_t index) {
-    return std::size_t{(words[index] & PackedEvents::kTimeMask) <= max_offset_ns};
+    return std::size_t{(words[kStride * index] & PackedEvents::kTimeMask) <= max_offset_ns};
   };
   Lanes all_bits{};
+  const auto load_events =
+      [](const std::uint64_t* input, Lanes& stamps, Lanes& ids) __attribute__((always_inline)) {
+    load_lanes(input, stamps);
+    if constexpr (kStride == 2) {
+      Lanes second;
+      load_lanes(input + kLaneCount, second);
+      ids = __builtin_shufflevector(stamps, second, 1, 3, 5, 7);
+      stamps = __builtin_shufflevector(stamps, second, 0, 2, 4, 6);
+    }
+  };
   const auto encode_lanes = [&](std::size_t index) __attribute__((always_inline)) {
     Lanes current;
     Lanes previous;
-    load_lanes(words + index, current);
-    load_lanes(words + index - 1, previous);
+    Lanes ids;
+    Lanes previous_ids;
+    load_events(words + kStride * index, current, ids);
+    load_events(words + kStride * index - kStride, previous, previous_ids);
+    if constexpr (kStride == 2) {
+      ids -= previous_ids + 1;
+      store_lanes((ids << 1) ^ (0 - (ids >> 63)), event_ids + index);
+    }
     const Fields differences =
         reinterpret_cast<Fields>(current) - reinterpret_cast<Fields>(previous);
     const auto stored = reinterpret_cast<Lanes>((differences + differences) ^ differences >> 15);
@@ -101,7 +124,10 @@ void SegmentSorter::start_segment(std::span<const SettledRun> runs, const RunPos
       if (cursors_.empty() || cursors_.back().file_index != run.get_file_index()) {
         first_cursors_[run.get_file_index()] = static_cast<std::uint32_t>(cursors_.size());
       }
-      cursors_.push_back({.remaining_count = count, .file_index = run.get_file_index()});
+      cursors_.push_back(
+          {.remaining_count = count,
+           .file_index = run.get_file_index(),
+           .has_id_words = run.get_events().layout == EventRun::Layout::kPackedWithIds});
       spans_.push_back({&run, begin[index], end[index], has_consecutive_ids(run)});
       remaining_count_ += count;
       irregular_id_count += has_consecutive_ids(run) ? 0 : count;
@@ -123,7 +149,7 @@ void SegmentSorter::start_segment(std::span<const SettledRun> runs, const RunPos
   if (remaining_count_ > key_capacity_) {
     // Only the pages that a range reaches become resident.
     key_capacity_ = remaining_count_;
-    const std::size_t size = 2 * key_capacity_ * sizeof(std::uint64_t);
+    const std::size_t size = kKeyArrayCount * key_capacity_ * sizeof(std::uint64_t);
     key_memory_.reset(static_cast<std::uint64_t*>(pool_.allocate(size)),
                       [this, size](std::uint64_t* memory) { pool_.deallocate(memory, size); });
   }
@@ -149,14 +175,18 @@ std::int64_t SegmentSorter::gather_events(std::size_t cursor_index, std::int64_t
   const std::uint64_t file_bits = std::uint64_t{cursor.file_index} << RowKey::kFileShift;
   const std::uint64_t min_time_ns = range_.min_time_ns;
   const unsigned time_shift = range_.layout.time_shift;
-  const bool can_vectorize = has_keys && run.get_events().layout == EventRun::Layout::kPacked;
   const std::uint32_t first_index = get_position(cursor_index);
-  const std::uint32_t stop_index =
-      can_vectorize && !cursor.is_vectorized ? first_index + 1 : end_index;
+  const std::uint32_t stop_index = has_keys && !cursor.is_vectorized ? first_index + 1 : end_index;
   std::uint32_t index = first_index;
   for (std::int64_t time_ns = 0;
        index < stop_index && (time_ns = run.get_time_ns(index)) <= max_time_ns; ++index) {
     const std::uint64_t key = (time_ns - min_time_ns) << time_shift | file_bits;
+    if (lists_event_ids_) {
+      keys[kEventIdArray * key_capacity_] =
+          encode_zigzag(run.get_event_id(index) - 1 -
+                        (index > begin_index ? run.get_event_id(index - 1)
+                                             : get_predecessor(cursor_index, index).payload));
+    }
     if (has_keys && index > begin_index) {
       const auto get_stored_value = [&](unsigned shift) {
         return encode_zigzag((*run.get_words(index) >> shift & PackedEvents::kDistanceMask) -
@@ -177,15 +207,16 @@ std::int64_t SegmentSorter::gather_events(std::size_t cursor_index, std::int64_t
   cursor.taken_count += index - first_index;
   cursor.remaining_count = end_index - index;
   cursor.next_word = run.get_words(index);
-  cursor.is_vectorized = can_vectorize && index < end_index;
+  cursor.is_vectorized = has_keys && index < end_index;
   cursor.time_ns =
       cursor.is_vectorized ? static_cast<std::int64_t>(run.get_events().base.time_ns) : next_ns;
   return next_ns;
 }
 
 CURLEW_SIMD_CLONES std::size_t SegmentSorter::gather_keys(std::int64_t max_time_ns) {
-  constexpr std::size_t kPrefetchDistance = 8;
-  constexpr std::size_t kPrefetchedLineCount = 3;
+  constexpr std::size_t kPrefetchDistance = 12;
+  constexpr std::size_t kPrefetchedLineCount = 4;
+  const bool lists_event_ids = lists_event_ids_;
   const std::span cursors(cursors_);
   const std::uint64_t min_time_ns = range_.min_time_ns;
   const unsigned time_shift = range_.layout.time_shift;
@@ -193,8 +224,11 @@ CURLEW_SIMD_CLONES std::size_t SegmentSorter::gather_keys(std::int64_t max_time_
   std::int64_t next_ns = TimeSlice::kMaxNs;
   for (std::size_t index = 0; index < cursors.size(); ++index) {
     const Cursor& later = cursors[std::min(index + kPrefetchDistance, cursors.size() - 1)];
-    for (std::size_t line = 0; line <= kPrefetchedLineCount; ++line) {
+    for (std::size_t line = 0; line < kPrefetchedLineCount; ++line) {
       prefetch_offset(later.next_word, line * kCacheLineSize);
+      if (lists_event_ids) {
+        prefetch_offset(later.next_word, (kPrefetchedLineCount + line) * kCacheLineSize);
+      }
     }
     Cursor& cursor = cursors[index];
     cursor.taken_count = 0;
@@ -203,12 +237,21 @@ CURLEW_SIMD_CLONES std::size_t SegmentSorter::gather_keys(std::int64_t max_time_
       time_ns = gather_events(index, max_time_ns, keys);
     }
     if (cursor.is_vectorized) {
-      const auto count = static_cast<std::uint32_t>(encode_row_keys(
-          cursor.next_word, cursor.remaining_count, get_distance_ns(cursor.time_ns, max_time_ns),
-          ((cursor.time_ns - min_time_ns) << time_shift) +
-              (std::uint64_t{cursor.file_index} << RowKey::kFileShift),
-          time_shift, keys + cursor.taken_count));
-      cursor.next_word += count;
+      const std::uint64_t max_offset_ns = get_distance_ns(cursor.time_ns, max_time_ns);
+      const std::uint64_t common_bits = ((cursor.time_ns - min_time_ns) << time_shift) +
+                                        (std::uint64_t{cursor.file_index} << RowKey::kFileShift);
+      std::uint64_t* const output = keys + cursor.taken_count;
+      std::uint64_t* const event_ids = output + kEventIdArray * key_capacity_;
+      const auto count = static_cast<std::uint32_t>(
+          cursor.has_id_words
+              ? encode_row_keys<2>(cursor.next_word, cursor.remaining_count, max_offset_ns,
+                                   common_bits, time_shift, output, event_ids)
+              : encode_row_keys<1>(cursor.next_word, cursor.remaining_count, max_offset_ns,
+                                   common_bits, time_shift, output, event_ids));
+      if (lists_event_ids && !cursor.has_id_words) {
+        std::fill_n(event_ids, count, encode_zigzag(spans_[index].run->get_events().id_step - 1));
+      }
+      cursor.next_word += std::size_t{count} << (cursor.has_id_words ? 1 : 0);
       cursor.remaining_count -= count;
       cursor.taken_count += count;
       time_ns =
@@ -242,12 +285,14 @@ bool SegmentSorter::sort_next_range() {
   constexpr double kMaxGapGrowth = 4;
   mean_gap_ns_ = static_cast<double>(width_ns + 1) /
                  std::max(static_cast<double>(count), expected_count / kMaxGapGrowth);
-  range_.keys =
-      sort_by_bits({key_memory_.get(), count}, {key_memory_.get() + key_capacity_, count},
-                   range_.layout.time_shift, static_cast<unsigned>(std::bit_width(width_ns)));
+  range_.keys = sort_by_bits(
+      {key_memory_.get(), count}, {key_memory_.get() + kScratchArray * key_capacity_, count},
+      range_.layout.time_shift, static_cast<unsigned>(std::bit_width(width_ns)));
   range_.event_ids.resize(lists_event_ids_ ? count : 0);
   if (lists_event_ids_) {
-    list_event_ids();
+    const std::uint64_t* const event_ids = key_memory_.get() + kEventIdArray * key_capacity_;
+    std::ranges::transform(list_order(), range_.event_ids.begin(),
+                           [event_ids](std::uint32_t index) { return event_ids[index]; });
   }
   return true;
 }
@@ -265,24 +310,6 @@ std::span<const std::uint32_t> SegmentSorter::list_order() {
     });
   }
   return order_;
-}
-
-void SegmentSorter::list_event_ids() {
-  gathered_ids_.resize(range_.keys.size());
-  std::uint64_t* output = gathered_ids_.data();
-  for (std::size_t cursor_index = 0; cursor_index < cursors_.size(); ++cursor_index) {
-    if (const std::uint32_t count = cursors_[cursor_index].taken_count; count > 0) {
-      const SettledRun run = *spans_[cursor_index].run;
-      const std::uint32_t end_index = get_position(cursor_index);
-      std::uint64_t previous_id = get_predecessor(cursor_index, end_index - count).payload;
-      for (std::uint32_t index = end_index - count; index < end_index; ++index) {
-        const std::uint64_t event_id = run.get_event_id(index);
-        *output++ = encode_zigzag(event_id - std::exchange(previous_id, event_id) - 1);
-      }
-    }
-  }
-  std::ranges::transform(list_order(), range_.event_ids.begin(),
-                         [this](std::uint32_t index) { return gathered_ids_[index]; });
 }
 
 std::span<StampedEvent> SegmentSorter::expand_events() {

@@ -80,7 +80,8 @@ class SegmentSorter {
     std::uint32_t remaining_count;
     std::uint32_t taken_count;  ///< By the current range.
     std::uint32_t file_index;
-    bool is_vectorized;  ///< The word before `next_word` is the file's previous event.
+    bool has_id_words;
+    bool is_vectorized;  ///< The event before `next_word` is the file's previous event.
   };
   struct RunSpan {
     const SettledRun* run;
@@ -100,7 +101,6 @@ class SegmentSorter {
   /// the time of its next event.
   std::int64_t gather_events(std::size_t cursor_index, std::int64_t max_time_ns,
                              std::uint64_t* keys);
-  void list_event_ids();
 
   std::span<const SettledRun> runs_;
   std::vector<Cursor> cursors_;
@@ -112,12 +112,11 @@ class SegmentSorter {
   std::int64_t last_time_ns_ = 0;
   double mean_gap_ns_ = 0;
   std::pmr::memory_resource& pool_;
-  std::shared_ptr<std::uint64_t> key_memory_;  ///< Two arrays of `key_capacity_`.
+  std::shared_ptr<std::uint64_t> key_memory_;  ///< Arrays of `key_capacity_`.
   std::size_t key_capacity_ = 0;
   SortedRange range_;
   std::vector<std::uint32_t> order_;
   std::vector<std::uint32_t> next_indices_;  ///< By file.
-  std::vector<std::uint64_t> gathered_ids_;
   std::vector<StampedEvent> events_;
 };
 

@@ -155,7 +155,8 @@ std::uint64_t count_leading_events(std::span<const SettledRun> runs, std::int64_
   return event_count;
 }
 
-RunPositions find_rank(std::span<const SettledRun> runs, std::uint64_t rank) {
+RunPositions find_rank(std::span<const SettledRun> runs, std::uint64_t rank, std::int64_t hint_ns,
+                       std::uint64_t hint_count) {
   // The last of the `rank` events is in [low_ns, high_ns].
   std::int64_t low_ns = TimeSlice::kMaxNs;
   std::int64_t high_ns = TimeSlice::kMinNs;
@@ -175,7 +176,8 @@ RunPositions find_rank(std::span<const SettledRun> runs, std::uint64_t rank) {
   constexpr int kSecantProbeCount = 8;
   auto [known_ns, known_count] = std::pair{low_ns, 0.0};
   double gap_ns =
-      static_cast<double>(get_distance_ns(low_ns, high_ns)) / static_cast<double>(high_count);
+      static_cast<double>(get_distance_ns(low_ns, std::clamp(hint_ns, low_ns, high_ns))) /
+      static_cast<double>(hint_count);
   for (int probe_count = 0; low_ns < high_ns; ++probe_count) {
     const std::uint64_t width_ns = get_distance_ns(low_ns, high_ns);
     const double offset_ns = static_cast<double>(static_cast<__int128_t>(known_ns) - low_ns) +

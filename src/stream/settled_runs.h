@@ -75,7 +75,9 @@ using RunPositions = std::vector<std::uint32_t>;
 [[nodiscard]] std::uint64_t count_leading_events(std::span<const SettledRun> runs,
                                                  std::int64_t time_ns, std::uint32_t file_index);
 
-/// Returns the point after the first `rank` events. `runs` have at least that many.
-[[nodiscard]] RunPositions find_rank(std::span<const SettledRun> runs, std::uint64_t rank);
+/// Returns the point after the first `rank` events. `runs` have at least that many. The search
+/// is fastest if `hint_count` events are evenly spaced up to `hint_ns`.
+[[nodiscard]] RunPositions find_rank(std::span<const SettledRun> runs, std::uint64_t rank,
+                                     std::int64_t hint_ns, std::uint64_t hint_count);
 
 }  // namespace curlew
