@@ -30,7 +30,6 @@ struct BuilderContext {
   std::atomic<std::uint64_t>* pending_fetch_size = nullptr;
   Duration seal_timeout{};
   Duration source_timeout{};
-  std::size_t max_job_memory_size = 0;
   MergeQueue* merge_queue = nullptr;
   /// Receives every result of SourceSet::list_sources().
   std::function<void(std::span<const std::size_t>, std::span<const Result<SourceListing>>)>

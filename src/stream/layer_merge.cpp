@@ -64,6 +64,10 @@ class LayerMerge {
                             ? reader->clone_reader()
                             : select_files(reader->clone_reader(), includes_file));
     }
+    // A slice that was sealed without any source has nothing to keep.
+    if (layers_.size() == 1 && layers_.front().get_directory().files.empty()) {
+      layers_.clear();
+    }
   }
 
   Result<LayerResult> write_revision() {

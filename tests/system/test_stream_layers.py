@@ -8,7 +8,7 @@ import curlew
 import pytest
 from programs import wait_until
 from test_stream_changes import SLICE_NS, DirectoryStream, daemon_host, stream
-from test_stream_deletion import find_slice_file, list_slice_files
+from test_stream_deletion import list_slice_files
 
 __all__ = ["daemon_host", "stream"]
 
@@ -18,7 +18,7 @@ LARGE_EVENT_COUNT = 1_000_000
 
 
 def merge_base(stream: DirectoryStream, event_count: int) -> list[Path]:
-    """Returns each merger's only file of the first slice. The owner's is the first."""
+    """Returns each merger's largest file of the first slice. The owner's is the first."""
     generator = random.Random(event_count)
     with curlew.StampWriter(stream.directory / "a/feed.stamps") as writer:
         for index in range(event_count):
@@ -28,7 +28,9 @@ def merge_base(stream: DirectoryStream, event_count: int) -> list[Path]:
     stream.start_publishers()
     stream.start_mergers()
     wait_until(stream.list_merged_files, "two copies")
-    paths = [find_slice_file(stream, merger, "slice") for merger in MERGERS]
+    paths = [
+        max(list_slice_files(stream, merger, "slice"), key=os.path.getsize) for merger in MERGERS
+    ]
     return paths if stream.start_ns // SLICE_NS % 2 == 0 else paths[::-1]
 
 
