@@ -245,7 +245,7 @@ class Fleet(contextlib.ExitStack):
             self.record.unexpected_exits.append(f"{name} exited with code {process.returncode}")
 
     def record_manifests(self) -> None:
-        """Records each change of a manifest, after reading the data file that it names."""
+        """Records each change of a manifest, after reading the data files that it names."""
         with self.disk_lock:
             for merger, disk_name in self.disk_names.items():
                 paths = (self.directory / merger).glob("slices/*/*.manifest")
@@ -265,10 +265,12 @@ class Fleet(contextlib.ExitStack):
             return
         manifest = record.decode_manifest(encoded) if encoded else None
         if manifest:
-            data = read_file(path.with_suffix(f".{manifest.data_id:016x}.slice"))
+            layers = [*manifest.lower_layers, manifest[:3]]
+            contents = [read_file(path.with_suffix(f".{layer[0]:016x}.slice")) for layer in layers]
             if read_file(path) != encoded:
                 return
-            is_intact = (len(data), zlib.crc32(data)) == manifest[1:3]
+            expected = [layer[1:] for layer in layers]
+            is_intact = [(len(data), zlib.crc32(data)) for data in contents] == expected
             manifest = manifest if is_intact else None
         self.manifest_bytes[key] = encoded
         self.record.manifests.setdefault(key, []).append(manifest)

@@ -41,6 +41,7 @@ class Manifest(NamedTuple):
     event_count: int
     # Each source's coverage, and each file's byte count and end offset. None may ever decrease.
     progress: dict[tuple[object, ...], tuple[int, ...]]
+    lower_layers: list[tuple[int, ...]]  # The identifier, size and checksum of each.
 
 
 @dataclasses.dataclass
@@ -105,7 +106,7 @@ def decode_manifest(data: bytes) -> Manifest:
     def read_string() -> bytes:
         return stream.read(*read_fields("I"))
 
-    manifest = Manifest(*read_fields("24xQQIQ40x"), {})  # type: ignore[call-arg]
+    manifest = Manifest(*read_fields("24xQQIQ40x"), {}, [])  # type: ignore[call-arg]
     for _ in range(*read_fields("I")):
         name = read_string()
         manifest.progress[name,] = read_fields("B16x")
@@ -117,6 +118,7 @@ def decode_manifest(data: bytes) -> Manifest:
         for _ in range(*read_fields("I")):
             read_string()
         read_fields("QBqQqB")
+    manifest.lower_layers.extend(read_fields("QQI48x") for _ in range(*read_fields("I")))
     return manifest
 
 
