@@ -43,14 +43,15 @@ Result<> check_scenario(const sim::Scenario& scenario) {
   return {};
 }
 
-Result<> start_participant(Fleet& fleet, const Participant& participant,
+Result<> start_participant(Fleet& fleet, const Participant& participant, ServerQueues queues,
                            const ChronyPrograms& programs) {
   RunContext& context = fleet.get_context();
   CURLEW_ASSIGN_OR_RETURN(const auto layout,
                           ShardLayout::create_layout(context.plan.scenario, 0, {}));
-  CURLEW_RETURN_IF_ERROR(fleet.start_network(layout, [&](std::size_t server_index) {
-    return open_transparent_interface(context, participant.frames, server_index);
-  }));
+  CURLEW_RETURN_IF_ERROR(
+      fleet.start_network(layout, std::move(queues), [&](std::size_t server_index) {
+        return open_transparent_interface(context, participant.frames, server_index);
+      }));
   fleet.start_hosts([&](std::size_t index,
                         HostEnvironment environment) -> std::unique_ptr<ScheduledTask> {
     const HostFrame& frame = participant.frames[index];
@@ -87,6 +88,12 @@ Result<std::vector<Score>> run_comparison(sim::Scenario scenario,
     counters.push_back(build_continuous_counter(scenario, counters.size(), start_time));
   }
 
+  const sim::HostSet hosts = sim::HostRange{0, host_count - 1};
+  std::vector<ServerQueues> queues;
+  while (queues.size() < participants.size()) {
+    queues.emplace_back(scenario, hosts, start_time);
+  }
+
   const RunSupervisor supervisor;
   std::vector<std::unique_ptr<Fleet>> fleets;
   const RunClock clock(start_time - kServerStartDuration);
@@ -97,10 +104,11 @@ Result<std::vector<Score>> run_comparison(sim::Scenario scenario,
                                           ? MachineClock::kMonotonicRaw
                                           : MachineClock::kRealtime);
     }
-    const RunPlan plan{scenario, describe_run(scenario, "compare", participant.name),
-                       sim::HostRange{0, host_count - 1}, start_time, clock};
+    const RunPlan plan{scenario, describe_run(scenario, "compare", participant.name), hosts,
+                       start_time, clock};
     CURLEW_ASSIGN_OR_RETURN(fleets.emplace_back(), Fleet::create_fleet(plan, options.recorder));
-    CURLEW_RETURN_IF_ERROR(start_participant(*fleets.back(), participant, programs));
+    CURLEW_RETURN_IF_ERROR(start_participant(*fleets.back(), participant,
+                                             std::move(queues[fleets.size() - 1]), programs));
   }
   CURLEW_RETURN_IF_ERROR(supervisor.supervise_run(fleets));
 

@@ -1,6 +1,7 @@
 #include "bench/emulation/counter_table.h"
 
 #include <algorithm>
+#include <atomic>
 #include <cerrno>
 #include <fstream>
 #include <utility>
@@ -25,26 +26,61 @@ bool are_knots_valid(std::span<const CounterKnot> knots) {
                                                          &CounterKnot::raw_ns) == knots.end();
 }
 
+std::size_t find_piece_index(std::span<const CounterKnot> knots, std::int64_t raw_ns) {
+  const auto inner_knots = knots.subspan(1, knots.size() - 2);
+  return std::ranges::upper_bound(inner_knots, raw_ns, {}, &CounterKnot::raw_ns) -
+         inner_knots.begin();
+}
+
+std::uint64_t interpolate_piece(const CounterKnot& left, const CounterKnot& right,
+                                std::int64_t raw_ns) {
+  const auto rise = static_cast<std::int64_t>(right.counter - left.counter);
+  const __int128_t product = (__int128_t{raw_ns} - left.raw_ns) * rise;
+  const __int128_t duration_ns = __int128_t{right.raw_ns} - left.raw_ns;
+  // A piece of up to 3 s needs no 128-bit division, which is a library call.
+  if (product == static_cast<std::int64_t>(product) && duration_ns <= INT64_MAX) [[likely]] {
+    return left.counter + static_cast<std::uint64_t>(static_cast<std::int64_t>(product) /
+                                                     static_cast<std::int64_t>(duration_ns));
+  }
+  return left.counter + static_cast<std::uint64_t>(product / duration_ns);
+}
+
+/// As interpolate_counter() at the current time, without a search while the piece stays the same.
+class TableReader {
+ public:
+  explicit TableReader(CounterTable table) : table_(std::move(table)) {}
+  TableReader(const TableReader& other) : table_(other.table_) {}
+
+  std::uint64_t operator()() const {
+    const std::span<const CounterKnot> knots = table_.knots;
+    std::size_t index = last_piece_index_.load(std::memory_order_relaxed);
+    const std::int64_t raw_ns = read_posix_clock_ns(CLOCK_MONOTONIC_RAW);
+    if (raw_ns < knots[index].raw_ns || raw_ns >= knots[index + 1].raw_ns) [[unlikely]] {
+      index = find_piece_index(knots, raw_ns);
+      last_piece_index_.store(index, std::memory_order_relaxed);
+    }
+    return interpolate_piece(knots[index], knots[index + 1], raw_ns);
+  }
+
+ private:
+  CounterTable table_;
+  mutable std::atomic<std::size_t> last_piece_index_ = 0;
+};
+
 std::optional<CounterSource> open_table_counter(const std::filesystem::path& runtime_directory) {
   const std::optional<CounterTable> table = open_counter_table(runtime_directory);
   if (!table) {
     return std::nullopt;
   }
-  return CounterSource(table->boot_id, [mapped_table = *table] {
-    return interpolate_counter(mapped_table.knots, read_posix_clock_ns(CLOCK_MONOTONIC_RAW));
-  });
+  return CounterSource(table->boot_id, TableReader(*table));
 }
 
 }  // namespace
 
 std::uint64_t interpolate_counter(std::span<const CounterKnot> knots,
                                   std::int64_t raw_ns) noexcept {
-  const auto right = std::ranges::upper_bound(knots.begin() + 1, knots.end() - 1, raw_ns, {},
-                                              &CounterKnot::raw_ns);
-  const CounterKnot& left = right[-1];
-  const auto rise = static_cast<std::int64_t>(right->counter - left.counter);
-  return left.counter + static_cast<std::uint64_t>((__int128_t{raw_ns} - left.raw_ns) * rise /
-                                                   (__int128_t{right->raw_ns} - left.raw_ns));
+  const std::size_t index = find_piece_index(knots, raw_ns);
+  return interpolate_piece(knots[index], knots[index + 1], raw_ns);
 }
 
 std::error_code write_counter_table(const std::filesystem::path& runtime_directory,

@@ -4,88 +4,48 @@
 
 #include <utility>
 
-#include "bench/emulation/request_timer.h"
-#include "platform/udp/datagram_batch.h"
-
 namespace curlew {
 namespace {
 
 constexpr int kClockReadTimeoutMs = 1000;
 
-/// A socket to the emulator of one source.
-class PtpTunnelSocket {
- public:
-  static Result<PtpTunnelSocket> open_socket(const SocketAddress& address,
-                                             const TransportClocks& clocks,
-                                             std::uint32_t host_index) {
-    CURLEW_ASSIGN_OR_RETURN(UdpSocket socket, UdpSocket::open_connected_socket(address));
-    return PtpTunnelSocket(std::move(socket), address, clocks, host_index);
-  }
+/// The messages of two Sync intervals.
+constexpr std::size_t kPtpMessageBatchSize = 8;
 
-  [[nodiscard]] int get_descriptor() const { return socket_.get_descriptor(); }
-
-  bool send_packet(ByteView payload, std::uint16_t source_port) {
-    TunnelHeader header = timer_.make_header(read_counter_());
-    header.host_index = host_index_;
-    header.source_port = source_port;
-    encode_tunnel_packet(header, payload, datagram_);
-    return socket_.send_datagram(datagram_, address_);
-  }
-
-  /// Makes a request that follows at once a reaction to `packet`.
-  void record_reply(const TunnelPacket& packet) {
-    timer_.record_reply(static_cast<std::uint64_t>(packet.header.wire_time), read_counter_());
-  }
-
-  /// Returns std::nullopt once the socket is empty. Skips the packets of an earlier boot.
-  std::optional<TunnelPacket> receive_packet() {
-    while (true) {
-      const auto datagrams = batch_.receive_datagrams(socket_);
-      if (datagrams.empty()) {
-        return std::nullopt;
-      }
-      if (auto packet = decode_tunnel_packet(datagrams.front().bytes);
-          packet && packet->header.host_index == host_index_ &&
-          static_cast<std::uint64_t>(packet->header.wire_time) <= read_counter_()) {
-        return packet;
-      }
+/// Returns std::nullopt once the socket is empty. Skips the packets of an earlier boot.
+std::optional<TunnelPacket> receive_packet(TunnelSocket& socket) {
+  while (const std::optional<ByteView> datagram = socket.receive_datagram()) {
+    if (const std::optional<TunnelPacket> packet = socket.accept_packet(*datagram)) {
+      return packet;
     }
   }
-
- private:
-  PtpTunnelSocket(UdpSocket socket, const SocketAddress& address, const TransportClocks& clocks,
-                  std::uint32_t host_index)
-      : socket_(std::move(socket)),
-        address_(address),
-        read_counter_(clocks.read_counter),
-        host_index_(host_index) {}
-
-  UdpSocket socket_;
-  SocketAddress address_;
-  std::function<std::uint64_t()> read_counter_;
-  std::uint32_t host_index_;
-  RequestTimer timer_;
-  ReceiveBatch batch_{1};
-  Bytes datagram_;
-};
+  return std::nullopt;
+}
 
 class PtpTunnel final : public ClientTransport {
  public:
-  explicit PtpTunnel(PtpTunnelSocket socket) : socket_(std::move(socket)) {}
+  explicit PtpTunnel(TunnelSocket socket) : socket_(std::move(socket)) {}
 
-  [[nodiscard]] int get_descriptor() const override { return socket_.get_descriptor(); }
+  [[nodiscard]] int get_descriptor() const override {
+    return socket_.get_socket().get_descriptor();
+  }
+  [[nodiscard]] Duration get_max_read_delay() const override {
+    return socket_.get_max_read_delay();
+  }
   [[nodiscard]] bool carries_all_flows() const override { return true; }
   [[nodiscard]] bool receives_unsolicited_packets() const override { return true; }
+  void prepare_follow_up() override { socket_.prepare_follow_up(); }
 
   bool send_request(ByteView bytes) override { return socket_.send_packet(bytes, 0); }
 
   std::optional<ReceivedReply> receive_reply() override {
-    const std::optional<TunnelPacket> packet = socket_.receive_packet();
+    const std::optional<TunnelPacket> packet = receive_packet(socket_);
     if (!packet) {
       return std::nullopt;
     }
-    socket_.record_reply(*packet);
-    ReceivedReply reply{packet->payload, static_cast<std::uint64_t>(packet->header.wire_time)};
+    ReceivedReply reply{.bytes = packet->payload,
+                        .counter_receive = static_cast<std::uint64_t>(packet->header.wire_time),
+                        .has_successor = socket_.has_successor()};
     if (packet->header.request_time != packet->header.wire_time) {
       reply.counter_send = packet->header.request_time;
     }
@@ -93,12 +53,12 @@ class PtpTunnel final : public ClientTransport {
   }
 
  private:
-  PtpTunnelSocket socket_;
+  TunnelSocket socket_;
 };
 
 class TunnelHardwareClock final : public HardwareClock {
  public:
-  explicit TunnelHardwareClock(Result<PtpTunnelSocket> socket) : socket_(std::move(socket)) {}
+  explicit TunnelHardwareClock(Result<TunnelSocket> socket) : socket_(std::move(socket)) {}
 
   PhcReading read_clock(const PhcRequest& request) override {
     if (!socket_) {
@@ -106,9 +66,9 @@ class TunnelHardwareClock final : public HardwareClock {
     }
     sequence_number_ = sequence_number_ % UINT16_MAX + 1;
     socket_->send_packet({}, sequence_number_);
-    for (pollfd entry{socket_->get_descriptor(), POLLIN};
-         ::poll(&entry, 1, kClockReadTimeoutMs) > 0;) {
-      const std::optional<TunnelPacket> reply = socket_->receive_packet();
+    for (pollfd entry{socket_->get_socket().get_descriptor(), POLLIN};
+         socket_->has_successor() || ::poll(&entry, 1, kClockReadTimeoutMs) > 0;) {
+      const std::optional<TunnelPacket> reply = receive_packet(*socket_);
       if (!reply || reply->header.source_port != sequence_number_) {
         continue;
       }
@@ -124,15 +84,15 @@ class TunnelHardwareClock final : public HardwareClock {
   }
 
  private:
-  Result<PtpTunnelSocket> socket_;
+  Result<TunnelSocket> socket_;
   std::uint16_t sequence_number_ = 0;
 };
 
-Result<PtpTunnelSocket> open_tunnel_path(const std::filesystem::path& path,
-                                         const TransportClocks& clocks, std::uint32_t host_index) {
+Result<TunnelSocket> open_tunnel_path(const std::filesystem::path& path,
+                                      const TransportClocks& clocks, std::uint32_t host_index) {
   CURLEW_ASSIGN_OR_RETURN(const SocketAddress address,
                           parse_socket_address(path.filename().string(), 0));
-  return PtpTunnelSocket::open_socket(address, clocks, host_index);
+  return TunnelSocket::open_socket(address, clocks, {host_index}, kPtpMessageBatchSize);
 }
 
 }  // namespace
@@ -144,11 +104,13 @@ std::filesystem::path make_tunnel_path(const SocketAddress& emulator_address) {
 Result<std::unique_ptr<ClientTransport>> open_ptp_tunnel(const SocketAddress& emulator_address,
                                                          const TransportOptions& options,
                                                          const TransportClocks& clocks,
-                                                         std::uint32_t host_index) {
-  CURLEW_ASSIGN_OR_RETURN(PtpTunnelSocket socket,
-                          options.kind == SourceKind::kPhc
-                              ? open_tunnel_path(options.socket_path, clocks, host_index)
-                              : PtpTunnelSocket::open_socket(emulator_address, clocks, host_index));
+                                                         const TunnelSettings& settings) {
+  // The read of a hardware clock follows the responses of ptp4l, so those must not wait.
+  CURLEW_ASSIGN_OR_RETURN(
+      TunnelSocket socket,
+      options.kind == SourceKind::kPhc
+          ? open_tunnel_path(options.socket_path, clocks, settings.host_index)
+          : TunnelSocket::open_socket(emulator_address, clocks, settings, kPtpMessageBatchSize));
   return std::make_unique<PtpTunnel>(std::move(socket));
 }
 

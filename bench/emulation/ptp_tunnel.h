@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <memory>
 
+#include "bench/emulation/tunnel_socket.h"
 #include "daemon/client_transport.h"
 #include "daemon/hardware_clock.h"
 
@@ -21,7 +22,7 @@ namespace curlew {
 /// Carries the messages of a PTP server, or of the ptp4l at `options.socket_path`.
 [[nodiscard]] Result<std::unique_ptr<ClientTransport>> open_ptp_tunnel(
     const SocketAddress& emulator_address, const TransportOptions& options,
-    const TransportClocks& clocks, std::uint32_t host_index);
+    const TransportClocks& clocks, const TunnelSettings& settings);
 
 /// `device` is a result of make_tunnel_path().
 [[nodiscard]] std::unique_ptr<HardwareClock> open_tunnel_clock(const std::filesystem::path& device,

@@ -21,8 +21,8 @@ struct TunnelHeader {
   /// When the packet left the sender or, after the network emulator, reached the receiver.
   std::int64_t wire_time = 0;
   /// To a server, for an adaptive liar: the ends of the host's interval minus true time, in
-  /// nanoseconds. From a daemon: the ticks from the arrival of its previous reply until it read
-  /// that reply, and until `wire_time`; both are 0 without one.
+  /// nanoseconds. From a daemon, for the reply that waited longest since its last request: the
+  /// ticks from its arrival until the daemon read it, and until `wire_time`; both 0 without one.
   std::array<std::int64_t, 2> context{};
   /// The request's emulated port. One real socket carries all flows.
   std::uint16_t source_port = 0;

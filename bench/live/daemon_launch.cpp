@@ -84,7 +84,8 @@ Result<std::vector<std::string>> make_arguments(const std::optional<DaemonEmulat
     arguments.insert(
         arguments.end(),
         {"--counter-table", "--tunnel-host-index", std::to_string(emulation->host_index),
-         "--machine-id", emulation->machine_id, "--fault-file", emulation->fault_file});
+         "--machine-id", emulation->machine_id, "--fault-file", emulation->fault_file,
+         "--max-read-delay", format_duration(emulation->max_read_delay)});
   }
   return arguments;
 }

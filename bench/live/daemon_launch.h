@@ -16,6 +16,7 @@ struct DaemonEmulation {
   std::filesystem::path fault_file;
   /// How many such daemons this machine runs.
   std::size_t daemon_count = 1;
+  Duration max_read_delay{};
 };
 
 /// Executes the daemon as `process`, and returns the pipe that carries its configuration. The

@@ -14,15 +14,6 @@ namespace {
 /// the lag of a restart of 1,000 hosts far below a second.
 constexpr std::size_t kMaxHostThreadCount = 64;
 
-bool is_polled(const sim::Scenario& scenario, const sim::Server& server) {
-  for (std::size_t index = 0; index < scenario.sites.size(); ++index) {
-    if (scenario.sites[index].host_count > 0 && server.serves_site(index)) {
-      return true;
-    }
-  }
-  return false;
-}
-
 /// The relays' probes are not part of the score, but the bench's failures on them are.
 void merge_relay_health(const Tally& relay_tally, Tally& tally) {
   for (const auto& [name, sum] : relay_tally.get_data().sum_metrics) {
@@ -87,25 +78,34 @@ ServerLaunch Fleet::describe_server(std::size_t server_index) const {
   return launch;
 }
 
-Result<> Fleet::start_network(const ShardLayout& layout, const InterfaceFactory& open_interface) {
+Result<> Fleet::start_network(const ShardLayout& layout, ServerQueues queues,
+                              const InterfaceFactory& open_interface) {
   const sim::Scenario& scenario = context_.plan.scenario;
+  queues_ = std::make_unique<ServerQueues>(std::move(queues));
   interfaces_.resize(scenario.servers.size());
+  std::vector<EmulatorFactory> emulators;
+  bool has_modelled_timestamps = true;
   for (std::size_t index = 0; index < scenario.servers.size(); ++index) {
-    if (!is_polled(scenario, scenario.servers[index])) {
+    if (!is_server_polled(scenario, scenario.servers[index])) {
       continue;
     }
     CURLEW_ASSIGN_OR_RETURN(interfaces_[index], open_interface(index));
+    has_modelled_timestamps &= interfaces_[index]->can_delay_departure();
     if (scenario.servers[index].needs_max_error()) {
-      threads_.push_back(start_ptp_emulator(context_, index, *interfaces_[index]));
+      emulators.push_back(prepare_ptp_emulator(context_, index, *interfaces_[index]));
       continue;
     }
     ServerEndpoint& endpoint = endpoints_.emplace_back(layout, index);
     if (layout.get_server_shard(index) == layout.get_own_index()) {
       start_task(make_server_task(context_, endpoint, describe_server(index)));
     }
-    CURLEW_ASSIGN_OR_RETURN(threads_.emplace_back(),
-                            start_network_emulator(context_, endpoint, *interfaces_[index]));
+    CURLEW_ASSIGN_OR_RETURN(emulators.emplace_back(),
+                            prepare_network_emulator(context_, endpoint, *interfaces_[index],
+                                                     queues_->get_queue(index)));
   }
+  std::ranges::move(
+      start_emulator_threads(context_.plan, std::move(emulators), has_modelled_timestamps),
+      std::back_inserter(threads_));
   return {};
 }
 
@@ -153,8 +153,8 @@ Result<> Fleet::check_aborted() {
 
 void Fleet::record_lags() {
   context_.update_tally([&](Tally& tally) {
-    for (const LagMonitor* monitor :
-         {&context_.packet_lag, &context_.read_lag, &context_.probe_lag, &context_.fault_lag}) {
+    for (const LagMonitor* monitor : {&context_.packet_lag, &context_.read_lag, &context_.timer_lag,
+                                      &context_.probe_lag, &context_.fault_lag}) {
       monitor->record_outcome(context_.plan.hosts.get_indexes().front(), tally);
     }
   });

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "bench/live/host_interface.h"
+#include "bench/live/server_queues.h"
 #include "bench/live/server_task.h"
 #include "bench/process/scratch_directory.h"
 #include "bench/store/run_recorder.h"
@@ -53,7 +54,7 @@ class Fleet {
   ~Fleet() { stop_threads(); }
 
   /// Starts this shard's servers, and a network emulator to every server.
-  [[nodiscard]] Result<> start_network(const ShardLayout& layout,
+  [[nodiscard]] Result<> start_network(const ShardLayout& layout, ServerQueues queues,
                                        const InterfaceFactory& open_interface);
 
   /// Call after start_network().
@@ -99,6 +100,7 @@ class Fleet {
   ScratchDirectory disk_directory_;
   ScratchDirectory memory_directory_;
   std::deque<ServerEndpoint> endpoints_;
+  std::unique_ptr<ServerQueues> queues_;
   /// By server index. Null for a source that no host polls.
   std::vector<std::unique_ptr<HostInterface>> interfaces_;
   std::vector<std::jthread> threads_;

@@ -15,7 +15,7 @@ struct HostRequest {
   sim::ScenarioTime send_time{};
   sim::SourcePort source_port = 0;
   ByteView payload;
-  /// How long after its modelled arrival the host read its previous reply, if that is known.
+  /// The longest time from a reply's modelled arrival until its read, since the last request.
   std::optional<Duration> read_lag;
 };
 

@@ -9,11 +9,13 @@
 #include "bench/emulation/fault_injection.h"
 #include "bench/emulation/relay_page.h"
 #include "bench/live/daemon_launch.h"
+#include "bench/live/emulator_thread.h"
 #include "bench/live/host_disk.h"
 #include "bench/live/scored_host.h"
 #include "bench/process/scratch_directory.h"
 #include "bench/score/refinement_scorer.h"
 #include "client/counter_description.h"
+#include "client/page_reader.h"
 #include "daemon/status_file.h"
 #include "history/history_reader.h"
 #include "host/counter_identification.h"
@@ -25,6 +27,14 @@ InjectedDiskFault to_injected_fault(std::optional<sim::DiskFaultMode> mode) {
   constexpr std::array kFaultsByMode{InjectedDiskFault::kFull, InjectedDiskFault::kError,
                                      InjectedDiskFault::kStall};
   return mode ? kFaultsByMode[static_cast<std::size_t>(*mode)] : InjectedDiskFault::kNone;
+}
+
+void record_alarms(const HistoryBlock& block, Tally& tally) {
+  for (const AlarmRecord& record : block.alarms) {
+    if (record.alarm.is_active) {
+      tally.record_alarm(std::string(get_name(record.alarm.kind)));
+    }
+  }
 }
 
 class LiveHost final : public ScoredHost {
@@ -68,6 +78,7 @@ class LiveHost final : public ScoredHost {
       signal_daemon_condition();
     }
     update_applications(time);
+    last_change_time_ = context.plan.clock.read_time();
     return {};
   }
 
@@ -103,6 +114,7 @@ class LiveHost final : public ScoredHost {
         break;
     }
     update_applications(fault.time);
+    last_change_time_ = context.plan.clock.read_time();
     return {};
   }
 
@@ -126,7 +138,33 @@ class LiveHost final : public ScoredHost {
     refinement_scorer_.record_probe(probe, probe_counter_, tally);
   }
 
-  /// Refines the waiting probes with the blocks on the disk that no earlier call has read.
+  /// A daemon stores its counter in the page at each event, and its longest wait is known. So this
+  /// also finds a stalled daemon for which no reply waits, or which never resumes.
+  void check_daemon_progress() override {
+    if (!condition.is_daemon_running() || !daemon.get_process_id()) {
+      return;
+    }
+    const sim::ScenarioTime now = context.plan.clock.read_time();
+    const auto find_lag = [&] {
+      std::optional<sim::ScenarioTime> event_time;
+      if (page_.byte_count >= kClockPageFileSize) {
+        const auto& record =
+            get_suspend_record(*static_cast<const ClockPage*>(page_.address.get()));
+        const std::uint64_t counter = SharedMemory::load(record.verified_counter);
+        event_time = machine_.get_counter(now).find_time(counter, context.plan.clock.read_time());
+      }
+      return now - std::max(event_time.value_or(last_change_time_), last_change_time_) -
+             kMaxEventInterval;
+    };
+    if (find_lag() > Duration::zero()) {
+      // The daemon may have a new file.
+      page_ = map_read_only(environment_.runtime_directory / kClockPageFileName);
+    }
+    context.timer_lag.record_lag(find_lag());
+  }
+
+  /// Reads the blocks on the disk that no earlier call has read, for their alarms and to refine the
+  /// waiting probes.
   void score_history() {
     const std::filesystem::path directory = environment_.get_state_directory();
     Tally tally(context.plan.description);
@@ -137,6 +175,7 @@ class LiveHost final : public ScoredHost {
                             [&](const StoredBlock& stored) {
                               if (++block_count > scored_block_count_) {
                                 refinement_scorer_.add_block(stored.block, tally);
+                                record_alarms(stored.block, tally);
                               }
                             }));
     scored_block_count_ = block_count;
@@ -192,7 +231,8 @@ class LiveHost final : public ScoredHost {
   Result<> prepare_daemon() override {
     const CounterIdentity identity = identify_live_counter(host_index, condition.boot_index);
     const DaemonEmulation emulation{host_index, identity.machine_id, get_fault_path(),
-                                    context.plan.hosts.get_host_count()};
+                                    context.plan.hosts.get_host_count(),
+                                    select_read_delay(context.plan)};
     CURLEW_ASSIGN_OR_RETURN(configuration_pipe_,
                             load_daemon(daemon, context.plan.scenario, environment_, emulation));
     return {};
@@ -271,6 +311,9 @@ class LiveHost final : public ScoredHost {
   CounterTicks probe_counter_ = 0;
   std::size_t scored_block_count_ = 0;
   sim::ScenarioTime stop_deadline_{};
+  ReadOnlyMapping page_;
+  /// When the bench started the host or applied its last fault.
+  sim::ScenarioTime last_change_time_{};
 };
 
 }  // namespace

@@ -37,6 +37,7 @@ struct HandOver {
   sim::ScenarioTime time{};
   std::vector<WarmHostState> states;
   HostMachines machines;
+  ServerQueues queues;
   /// By server index. The warmup uses their addresses, to which a daemon ties its learned state.
   std::vector<UdpSocket> server_sockets;
 };
@@ -69,7 +70,9 @@ sim::ScenarioTime select_hand_over_time(const sim::Scenario& scenario, const Sha
 
 Result<HandOver> prepare_hand_over(const sim::Scenario& scenario, const sim::HostSet& hosts,
                                    sim::ScenarioTime time) {
-  HandOver hand_over{.time = time, .machines = HostMachines(hosts.get_host_count())};
+  HandOver hand_over{.time = time,
+                     .machines = HostMachines(hosts.get_host_count()),
+                     .queues = {scenario, hosts, time}};
   while (hand_over.server_sockets.size() < scenario.servers.size()) {
     CURLEW_ASSIGN_OR_RETURN(UdpSocket socket, open_tunnel_socket());
     hand_over.server_sockets.push_back(std::move(socket));
@@ -135,10 +138,11 @@ Result<std::optional<RelayHandOver>> prepare_relays(const sim::Scenario& scenari
 /// `hand_over` must outlive `fleet`.
 Result<> start_daemons(Fleet& fleet, const ShardLayout& layout, HandOver& hand_over) {
   RunContext& context = fleet.get_context();
-  CURLEW_RETURN_IF_ERROR(fleet.start_network(layout, [&](std::size_t index) {
-    return make_tunnel_interface(context.plan, hand_over.machines, index,
-                                 std::move(hand_over.server_sockets[index]));
-  }));
+  CURLEW_RETURN_IF_ERROR(
+      fleet.start_network(layout, std::move(hand_over.queues), [&](std::size_t index) {
+        return make_tunnel_interface(context.plan, hand_over.machines, index,
+                                     std::move(hand_over.server_sockets[index]));
+      }));
   fleet.start_hosts([&](std::size_t host_index, HostEnvironment environment) {
     const std::size_t offset = context.plan.hosts.get_offset(host_index);
     return make_live_host(context, host_index, std::move(environment), *hand_over.machines[offset],

@@ -7,10 +7,8 @@
 
 #include "bench/emulation/relay_page.h"
 #include "bench/emulation/tunnel_packet.h"
-#include "bench/live/emulator_wait.h"
 #include "bench/live/request_window.h"
 #include "bench/sim/network_path.h"
-#include "bench/sim/server_queue.h"
 
 namespace curlew {
 namespace {
@@ -83,16 +81,16 @@ struct Packet {
   Bytes payload;
 };
 
-class NetworkEmulator {
+class NetworkEmulator final : public Emulator {
  public:
   NetworkEmulator(RunContext& context, const ServerEndpoint& server, HostInterface& hosts,
-                  UdpSocket server_socket)
+                  sim::ServerQueue& queue, UdpSocket server_socket)
       : context_(context),
         plan_(context.plan),
         server_(server),
         hosts_(hosts),
         server_socket_(std::move(server_socket)),
-        queue_(plan_.scenario, server.server_index, plan_.hosts),
+        queue_(queue),
         window_(make_request_window(plan_, hosts)),
         traffic_time_(plan_.scenario.warmup) {
     const sim::Scenario& scenario = plan_.scenario;
@@ -107,22 +105,26 @@ class NetworkEmulator {
     }
   }
 
-  void forward_packets(const std::stop_token& stop_token) {
-    std::vector<pollfd> descriptors;
+  [[nodiscard]] std::vector<int> list_descriptors() const override {
+    std::vector<int> descriptors;
     for (const UdpSocket& socket : hosts_.get_sockets()) {
-      descriptors.push_back({.fd = socket.get_descriptor(), .events = POLLIN});
+      descriptors.push_back(socket.get_descriptor());
     }
-    descriptors.push_back({.fd = server_socket_.get_descriptor(), .events = POLLIN});
-    while (!stop_token.stop_requested()) {
-      const bool has_backlog = receive_packets(descriptors);
-      const Duration wait_time = process_due_packets();
-      send_requests();
-      wait_for_packets(plan_, descriptors, has_backlog ? 0ns : wait_time,
-                       hosts_.can_delay_departure());
-      if (plan_.clock.read_time() >= traffic_time_ + kTrafficInterval) {
-        record_traffic();
-      }
+    descriptors.push_back(server_socket_.get_descriptor());
+    return descriptors;
+  }
+
+  Duration handle_packets(std::span<const pollfd> entries) override {
+    const bool has_backlog = receive_packets(entries);
+    const Duration wait_time = process_due_packets();
+    send_requests();
+    if (plan_.clock.read_time() >= traffic_time_ + kTrafficInterval) {
+      record_traffic();
     }
+    return has_backlog ? 0ns : wait_time;
+  }
+
+  void finish_emulation() override {
     record_traffic();
     record_losses();
   }
@@ -368,7 +370,7 @@ class NetworkEmulator {
   /// By due time.
   std::multimap<ScenarioTime, Packet> pending_packets_;
   std::optional<RelayUptime> relay_uptime_;
-  sim::ServerQueue queue_;
+  sim::ServerQueue& queue_;
   RequestWindow window_;
   ScenarioTime last_arrival_time_{};
   std::optional<Duration> last_wait_;
@@ -384,14 +386,16 @@ class NetworkEmulator {
 
 }  // namespace
 
-Result<std::jthread> start_network_emulator(RunContext& context, const ServerEndpoint& server,
-                                            HostInterface& host_interface) {
+Result<EmulatorFactory> prepare_network_emulator(RunContext& context, const ServerEndpoint& server,
+                                                 HostInterface& host_interface,
+                                                 sim::ServerQueue& queue) {
   CURLEW_ASSIGN_OR_RETURN(
       UdpSocket socket, UdpSocket::open_bound_socket(server.emulator_address,
                                                      {.receive_buffer_size = kEmulatorBufferSize}));
-  return std::jthread([&, socket = std::move(socket)](const std::stop_token& stop_token) mutable {
-    NetworkEmulator(context, server, host_interface, std::move(socket)).forward_packets(stop_token);
-  });
+  return [&, shared_socket = std::make_shared<UdpSocket>(std::move(socket))] {
+    return std::make_unique<NetworkEmulator>(context, server, host_interface, queue,
+                                             std::move(*shared_socket));
+  };
 }
 
 }  // namespace curlew

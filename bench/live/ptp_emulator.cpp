@@ -4,7 +4,6 @@
 #include <map>
 #include <set>
 
-#include "bench/live/emulator_wait.h"
 #include "bench/simulate/ptp_network.h"
 
 namespace curlew {
@@ -14,7 +13,7 @@ namespace {
 constexpr std::size_t kPtpBatchSize = 256;
 constexpr std::size_t kPtpRequestBatchSize = kPtpBatchSize / 8;
 
-class PtpEmulator {
+class PtpEmulator final : public Emulator {
  public:
   PtpEmulator(RunContext& context, std::size_t server_index, HostInterface& hosts)
       : context_(context), hosts_(hosts), tally_(context.plan.description) {
@@ -34,16 +33,21 @@ class PtpEmulator {
     }
   }
 
-  void serve_hosts(const std::stop_token& stop_token) {
+  [[nodiscard]] std::vector<int> list_descriptors() const override {
+    return {hosts_.get_sockets().front().get_descriptor()};
+  }
+
+  Duration handle_packets(std::span<const pollfd> entries) override {
+    const std::span datagrams = entries.front().revents != 0
+                                    ? batch_.receive_datagrams(hosts_.get_sockets().front())
+                                    : std::span<const ReceivedDatagram>{};
+    std::ranges::for_each(datagrams, std::bind_front(&PtpEmulator::receive_request, this));
+    const Duration wait_time = run_due_events();
+    return datagrams.size() == kPtpRequestBatchSize ? Duration{} : wait_time;
+  }
+
+  void finish_emulation() override {
     const UdpSocket& socket = hosts_.get_sockets().front();
-    while (!stop_token.stop_requested()) {
-      const std::span datagrams = batch_.receive_datagrams(socket);
-      std::ranges::for_each(datagrams, std::bind_front(&PtpEmulator::receive_request, this));
-      const Duration wait_time = run_due_events();
-      pollfd descriptor{socket.get_descriptor(), POLLIN};
-      wait_for_packets(context_.plan, {&descriptor, 1},
-                       datagrams.size() == kPtpRequestBatchSize ? Duration{} : wait_time, true);
-    }
     context_.update_tally([&](Tally& tally) {
       tally.merge_from(tally_);
       tally.record_metric("dropped_packet_count", socket.get_drop_count(), MetricMerge::kSum);
@@ -136,11 +140,11 @@ class PtpEmulator {
 
 }  // namespace
 
-std::jthread start_ptp_emulator(RunContext& context, std::size_t server_index,
-                                HostInterface& hosts) {
-  return std::jthread([&context, server_index, &hosts](const std::stop_token& stop_token) {
-    PtpEmulator(context, server_index, hosts).serve_hosts(stop_token);
-  });
+EmulatorFactory prepare_ptp_emulator(RunContext& context, std::size_t server_index,
+                                     HostInterface& hosts) {
+  return [&context, server_index, &hosts] {
+    return std::make_unique<PtpEmulator>(context, server_index, hosts);
+  };
 }
 
 }  // namespace curlew

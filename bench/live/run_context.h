@@ -49,6 +49,8 @@ class RunContext {
   LagMonitor packet_lag{"packet"};
   /// From a reply's modelled arrival until its daemon reads it.
   LagMonitor read_lag{"read"};
+  /// How long a daemon's timer is overdue at least, at each probe.
+  LagMonitor timer_lag{"timer"};
   LagMonitor probe_lag{"probe"};
   LagMonitor fault_lag{"fault"};
 

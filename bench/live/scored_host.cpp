@@ -71,6 +71,7 @@ Result<> ScoredHost::run_step() {
     context.probe_lag.record_lag(now - due_time);
     probe_time_ = probe_schedule_.draw_next_time();
     CURLEW_RETURN_IF_ERROR(daemon.check_running());
+    check_daemon_progress();
   }
   resync_probe_time_ =
       scorer.is_resynchronizing()

@@ -40,6 +40,9 @@ class ScoredHost : public ScheduledTask {
   /// Returns std::nullopt if no application could ask.
   [[nodiscard]] virtual Result<std::optional<Probe>> take_probe() = 0;
 
+  /// Precedes each scheduled probe.
+  virtual void check_daemon_progress() {}
+
   /// Follows each take_probe() whose result is a scheduled probe.
   virtual void record_scheduled_probe(const Probe& /*probe*/, Tally& /*tally*/) {}
 

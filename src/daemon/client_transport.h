@@ -25,6 +25,8 @@ struct ReceivedReply {
   /// Whether each of the two rests on a NIC's timestamp.
   bool has_hardware_send = false;
   bool has_hardware_receive = false;
+  /// Whether the caller must call receive_reply() again, whatever the descriptor shows.
+  bool has_successor = false;
 };
 
 /// A client's socket for one server, with packet times in raw counter ticks. Several requests may
@@ -47,6 +49,13 @@ class ClientTransport {
   [[nodiscard]] virtual bool receives_unsolicited_packets() const { return false; }
   /// Whether it has received the replies to another PTP client. The owner must then close it.
   [[nodiscard]] virtual bool has_port_conflict() const { return false; }
+
+  /// Returns how long a packet may wait in the socket without a wider `counter_receive`. The daemon
+  /// then reads it at its next timer, which saves a wake-up. A kernel timestamp permits no wait,
+  /// because its margin for slews grows with its age.
+  [[nodiscard]] virtual Duration get_max_read_delay() const { return {}; }
+  /// Reports that the next request is the follow-up to the last result of receive_reply().
+  virtual void prepare_follow_up() {}
 
   /// Returns false, with `errno` set, if the kernel did not accept the request.
   virtual bool send_request(ByteView bytes) = 0;

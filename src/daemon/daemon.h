@@ -53,8 +53,7 @@ class Daemon final : private HostActions {
 
  private:
   /// The status is written at the first wake-up after this interval, so it needs no timer.
-  static constexpr Duration kStatusInterval = std::chrono::seconds{1};
-  static constexpr Duration kMaxPollTimeout = kMaxStatusInterval - kStatusInterval;
+  static constexpr Duration kStatusInterval = kMaxStatusInterval - kMaxEventInterval;
 
   void send_packet(std::size_t server_index, FlowId flow_id, ByteView packet) override;
   void read_hardware_clock(std::size_t server_index, const PhcRequest& request) override;
@@ -88,7 +87,7 @@ class Daemon final : private HostActions {
   void finish_reload(const Result<DaemonConfig>& config);
   void copy_lookups_to_settings();
   void log_config_warnings();
-  void receive_reply(std::size_t server_index, int descriptor);
+  void receive_replies(std::size_t server_index, int descriptor);
   void deliver_clock_readings();
   void check_counter_kind();
   /// Recreates deleted files of the runtime directory. Fails only if no later call can succeed.

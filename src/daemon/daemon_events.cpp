@@ -23,15 +23,17 @@ void Daemon::wait_for_events() {
                    {completions_.get_descriptor(), POLLIN}};
   poll_server_indexes_.resize(kFirstLink);
   const SteadyTime steady_now = steady_clock::now();
+  Duration timeout =
+      pending_config_ ? std::max<Duration>(reload_deadline_ - steady_now, 0s) : kMaxEventInterval;
   for (std::size_t index = 0; index < links_.size(); ++index) {
-    links_[index].append_poll_entries(steady_now, poll_entries_);
+    timeout = std::min(timeout, links_[index].append_poll_entries(steady_now, poll_entries_));
     poll_server_indexes_.resize(poll_entries_.size(), index);
   }
   const CounterTicks now = page_.counter.read_ticks();
   const CounterTicks due = host_->get_next_timer();
-  Duration timeout = std::min(
-      scale_.to_counter_time(is_counter_before(now, due) ? due - now : 0).time_since_epoch(),
-      pending_config_ ? std::max<Duration>(reload_deadline_ - steady_now, 0s) : kMaxPollTimeout);
+  timeout = std::min(
+      timeout,
+      scale_.to_counter_time(is_counter_before(now, due) ? due - now : 0).time_since_epoch());
   if (!config_.chrony_socket.empty()) {
     // Each status update sends one sample.
     timeout = std::min(timeout, std::max<Duration>(next_status_time_ - steady_now, 0s));
@@ -54,8 +56,8 @@ void Daemon::handle_events() {
     std::ranges::for_each(outputs_, &Output::handle_clock_step);
   }
   for (std::size_t index = kFirstLink; index < poll_entries_.size(); ++index) {
-    if (is_ready(index)) {
-      receive_reply(poll_server_indexes_[index], poll_entries_[index].fd);
+    if (const int descriptor = poll_entries_[index].fd; descriptor < 0 || is_ready(index)) {
+      receive_replies(poll_server_indexes_[index], descriptor < 0 ? ~descriptor : descriptor);
     }
   }
   if (is_ready(kCompletions)) {
@@ -112,16 +114,24 @@ void Daemon::handle_signals() {
   }
 }
 
-void Daemon::receive_reply(std::size_t server_index, int descriptor) {
-  // One packet for each event keeps a flood from one server from starving the others and the timer.
-  if (const std::optional<ReceivedReply> reply = links_[server_index].receive_reply(descriptor)) {
+void Daemon::receive_replies(std::size_t server_index, int descriptor) {
+  ServerLink& link = links_[server_index];
+  while (const std::optional<ReceivedReply> reply = link.receive_reply(descriptor)) {
     if (!config_.chrony_socket.empty()) {
-      host_->set_fed_reference_id(server_index, links_[server_index].get_own_reference_id());
+      host_->set_fed_reference_id(server_index, link.get_own_reference_id());
     }
+    const bool had_follow_up = host_->get_poll_scheduler().is_follow_up_due(server_index);
     host_->handle_packet(server_index, reply->bytes, reply->counter_receive, read_event_counter(),
                          reply->counter_send);
+    if (!had_follow_up && host_->get_poll_scheduler().is_follow_up_due(server_index)) {
+      link.prepare_follow_up();
+    }
+    // Without reading until the socket is empty, a flood cannot starve other servers or the timer.
+    if (!reply->has_successor) {
+      break;
+    }
   }
-  needs_address_update_ = needs_address_update_ || links_[server_index].needs_address_update();
+  needs_address_update_ = needs_address_update_ || link.needs_address_update();
 }
 
 void Daemon::deliver_clock_readings() {

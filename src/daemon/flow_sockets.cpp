@@ -35,17 +35,21 @@ void FlowSockets::expire_sockets() {
   }
 }
 
-void FlowSockets::append_poll_entries(SteadyTime now, std::vector<pollfd>& entries) {
+Duration FlowSockets::append_poll_entries(SteadyTime now, std::vector<pollfd>& entries) {
+  Duration timeout = Duration::max();
   if (!std::exchange(may_await_reply_, false)) {
-    return;
+    return timeout;
   }
   for (const Flow& flow : flows_) {
-    if (flow.outstanding_count > 0 || flow.transport->receives_unsolicited_packets() ||
+    if (flow.outstanding_count > 0 || flow.receives_unsolicited_packets ||
         now - flow.last_request_time < kMinWaitDuration) {
-      entries.push_back({flow.descriptor, POLLIN});
+      const bool is_deferred = flow.max_read_delay > Duration::zero();
+      entries.push_back({is_deferred ? ~flow.descriptor : flow.descriptor, POLLIN});
+      timeout = is_deferred ? std::min(timeout, flow.max_read_delay) : timeout;
       may_await_reply_ = true;
     }
   }
+  return timeout;
 }
 
 ClientTransport* FlowSockets::find_transport(int descriptor) {
@@ -58,6 +62,12 @@ void FlowSockets::record_reply() {
   if (receiving_index_ < flows_.size()) {
     int& count = flows_[receiving_index_].outstanding_count;
     count = std::max(count - 1, 0);
+  }
+}
+
+void FlowSockets::prepare_follow_up() {
+  if (receiving_index_ < flows_.size()) {
+    flows_[receiving_index_].transport->prepare_follow_up();
   }
 }
 
@@ -75,10 +85,14 @@ Result<FlowSockets::Flow*> FlowSockets::open_flow(FlowId flow_id,
   if (flows_.size() == kMaxFlowCount) {
     flows_.erase(std::ranges::min_element(flows_, {}, &Flow::last_request_time));
   }
-  carries_all_flows_ = (*transport)->carries_all_flows();
-  return &flows_.emplace_back(Flow{.id = flow_id,
-                                   .descriptor = (*transport)->get_descriptor(),
-                                   .transport = std::move(*transport)});
+  const ClientTransport& opened = **transport;
+  carries_all_flows_ = opened.carries_all_flows();
+  return &flows_.emplace_back(
+      Flow{.id = flow_id,
+           .descriptor = opened.get_descriptor(),
+           .transport = std::move(*transport),
+           .max_read_delay = opened.get_max_read_delay(),
+           .receives_unsolicited_packets = opened.receives_unsolicited_packets()});
 }
 
 }  // namespace curlew

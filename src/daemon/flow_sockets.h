@@ -27,13 +27,16 @@ class FlowSockets {
   void close_sockets() { flows_.clear(); }
 
   /// Appends an entry for each socket on which a reply may arrive. Unsolicited packets stay queued
-  /// on the others, and cost nothing.
-  void append_poll_entries(SteadyTime now, std::vector<pollfd>& entries);
+  /// on the others, and cost nothing. A socket with a read delay gets the complement of its
+  /// descriptor, which ppoll(2) ignores. Returns the least such delay, or Duration::max().
+  Duration append_poll_entries(SteadyTime now, std::vector<pollfd>& entries);
 
   /// Returns nullptr if the socket has been closed since append_poll_entries().
   [[nodiscard]] ClientTransport* find_transport(int descriptor);
   /// Reports a valid reply on the socket that find_transport() returned last.
   void record_reply();
+  /// Calls ClientTransport::prepare_follow_up() on that socket.
+  void prepare_follow_up();
 
  private:
   struct Flow {
@@ -41,7 +44,9 @@ class FlowSockets {
     int descriptor = -1;
     std::unique_ptr<ClientTransport> transport;
     SteadyTime last_request_time;
+    Duration max_read_delay{};
     int outstanding_count = 0;
+    bool receives_unsolicited_packets = false;
     bool is_expired = false;
   };
 

@@ -61,14 +61,16 @@ class ServerLink {
   /// Drops the request while the server has no NTS keys.
   void send_request(FlowId flow_id, ByteView request, SteadyTime now);
 
-  void append_poll_entries(SteadyTime now, std::vector<pollfd>& entries) {
-    sockets_.append_poll_entries(now, entries);
+  Duration append_poll_entries(SteadyTime now, std::vector<pollfd>& entries) {
+    return sockets_.append_poll_entries(now, entries);
   }
   /// Reads one packet from the socket of a poll entry. Withholds the replies from the target of a
   /// new NTS redirect until the next set_address(), because another server may have the same one.
   [[nodiscard]] std::optional<ReceivedReply> receive_reply(int descriptor);
   /// Reports that this packet was a valid reply, which shows that the address works.
   void record_exchange();
+  /// Reports that the next request is the follow-up to this packet.
+  void prepare_follow_up() { sockets_.prepare_follow_up(); }
 
   /// Returns the reference ID of this host's address, as the server sees it; zero on loopback.
   [[nodiscard]] std::uint32_t get_own_reference_id() const { return own_reference_id_; }

@@ -12,6 +12,8 @@ namespace curlew {
 
 /// The daemon rewrites its status at least this often.
 inline constexpr Duration kMaxStatusInterval = std::chrono::seconds{2};
+/// The longest that a daemon waits for an event.
+inline constexpr Duration kMaxEventInterval = std::chrono::seconds{1};
 
 /// The signal with which an operator consents to a time jump. Unlike SIGUSR1, no tool sends it for
 /// another purpose.

@@ -13,7 +13,7 @@ TEST(TunnelTransportTest, SuppliesBothCounters) {
   const UdpSocket peer = UdpSocket::open_bound_socket(make_address("127.0.0.1")).value();
   ReceiveBatch batch(1);
   const auto transport =
-      open_tunnel_transport(peer.get_local_address(), {[] { return 900U; }}, 42).value();
+      open_tunnel_transport(peer.get_local_address(), {[] { return 900U; }}, {42}).value();
   const Bytes payload{1, 2, 3};
   transport->set_flow_id(7);
   ASSERT_TRUE(transport->send_request(payload));
@@ -43,44 +43,89 @@ TEST(TunnelTransportTest, SuppliesBothCounters) {
   EXPECT_TRUE(deliver_tunnel_packet({42, 700, 800, {}, port}).bytes.empty());
 }
 
-class TunnelReactionTest : public testing::TestWithParam<SourceKind> {};
+class TunnelTimingTest : public testing::TestWithParam<SourceKind> {
+ protected:
+  static constexpr std::int64_t kMillisecond = 1'000'000;
 
-INSTANTIATE_TEST_SUITE_P(Protocols, TunnelReactionTest,
-                         testing::Values(SourceKind::kNtp, SourceKind::kPtp));
+  void open_transport(Duration max_read_delay) {
+    const TransportClocks clocks{[this] { return now; }};
+    const TunnelSettings settings{.max_read_delay = max_read_delay};
+    const SocketAddress address = peer.get_local_address();
+    transport = (GetParam() == SourceKind::kNtp
+                     ? open_tunnel_transport(address, clocks, settings)
+                     : open_ptp_tunnel(address, {.kind = GetParam()}, clocks, settings))
+                    .value();
+    transport->set_flow_id(0);
+  }
 
-TEST_P(TunnelReactionTest, LeavesAtTheModelledArrivalOfTheReply) {
-  const UdpSocket peer = UdpSocket::open_bound_socket(make_address("127.0.0.1")).value();
-  ReceiveBatch batch(1);
-  std::int64_t now = 0;
-  const TransportClocks clocks{[&] { return now; }};
-  const auto transport =
-      (GetParam() == SourceKind::kNtp
-           ? open_tunnel_transport(peer.get_local_address(), clocks, 0)
-           : open_ptp_tunnel(peer.get_local_address(), {.kind = GetParam()}, clocks, 0))
-          .value();
-  transport->set_flow_id(0);
-  SocketAddress host_address;
-  const auto send_request = [&] {
+  TunnelHeader send_request() {
     EXPECT_TRUE(transport->send_request(Bytes(1)));
     const ReceivedDatagram request = wait_for_datagram(peer, batch);
     host_address = request.sender;
     return decode_tunnel_packet(request.bytes).value().header;
-  };
-  constexpr std::int64_t kMillisecond = 1'000'000;
-  for (const auto& [lag_ms, reaction_ms, expected_ms] :
-       {std::array{6, 1, 0}, {6, 3, 9}, {500, 1, 501}}) {
-    const TunnelHeader header = send_request();
-    EXPECT_EQ(header.wire_time, now);
+  }
+
+  void send_reply(const TunnelHeader& header) {
     Bytes reply;
     encode_tunnel_packet(header, Bytes(1), reply);
-    ASSERT_TRUE(peer.send_datagram(reply, host_address));
+    EXPECT_TRUE(peer.send_datagram(reply, host_address));
+  }
+
+  const UdpSocket peer = UdpSocket::open_bound_socket(make_address("127.0.0.1")).value();
+  ReceiveBatch batch{1};
+  std::int64_t now = 0;
+  std::unique_ptr<ClientTransport> transport;
+  SocketAddress host_address;
+};
+
+INSTANTIATE_TEST_SUITE_P(Protocols, TunnelTimingTest,
+                         testing::Values(SourceKind::kNtp, SourceKind::kPtp));
+
+TEST_P(TunnelTimingTest, OnlyAFollowUpLeavesAtTheModelledArrivalOfTheReply) {
+  for (const auto& [read_delay_ms, lag_ms, is_follow_up, expected_ms] : {std::array{0, 6, 1, 0},
+                                                                         {0, 6, 0, 7},
+                                                                         {0, 150, 1, 151},
+                                                                         {0, 500, 1, 501},
+                                                                         {200, 250, 1, 0},
+                                                                         {200, 150, 0, 151},
+                                                                         {200, 500, 1, 501}}) {
+    open_transport(std::chrono::milliseconds{read_delay_ms});
+    EXPECT_EQ(transport->get_max_read_delay(), std::chrono::milliseconds{read_delay_ms});
+    const TunnelHeader header = send_request();
+    EXPECT_EQ(header.wire_time, now);
+    send_reply(header);
     now += lag_ms * kMillisecond;
     EXPECT_FALSE(wait_for_reply(*transport).bytes.empty());
-    now += reaction_ms * kMillisecond;
+    if (is_follow_up != 0) {
+      transport->prepare_follow_up();
+    }
+    now += kMillisecond;
     const TunnelHeader next_header = send_request();
     EXPECT_EQ(next_header.wire_time - header.wire_time, expected_ms * kMillisecond);
     EXPECT_EQ(next_header.context, (std::array{lag_ms * kMillisecond, expected_ms * kMillisecond}));
+    EXPECT_EQ(send_request().wire_time, now);
   }
+}
+
+TEST_P(TunnelTimingTest, ReadsEveryQueuedPacketAndReportsTheLargestLag) {
+  constexpr std::int64_t kPacketCount = 21;
+  open_transport(std::chrono::milliseconds{200});
+  TunnelHeader header = send_request();
+  for (header.wire_time = 1; header.wire_time <= kPacketCount; ++header.wire_time) {
+    send_reply(header);
+  }
+  now = 100;
+  for (std::int64_t arrival = 1; arrival <= kPacketCount; ++arrival) {
+    const ReceivedReply reply = wait_for_reply(*transport);
+    EXPECT_EQ(reply.counter_receive, arrival);
+    EXPECT_EQ(reply.has_successor, arrival < kPacketCount);
+    if (arrival == 5) {
+      transport->prepare_follow_up();
+    }
+  }
+  header = send_request();
+  EXPECT_EQ(header.wire_time, 5);
+  EXPECT_EQ(header.context, (std::array<std::int64_t, 2>{99, 4}));
 }
 
 class TunnelHandlerTest : public testing::Test {

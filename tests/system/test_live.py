@@ -62,6 +62,27 @@ def find_scratch_directories(bench: Process) -> list[Path]:
     return directories
 
 
+def test_large_fleet_reads_replies_at_its_timers_and_still_gains_from_pairs(tmp_path: Path) -> None:
+    """Only the second request of a pair finds a host awake, and only it gives a narrow bound."""
+    scenario = tmp_path / "pairs.toml"
+    scenario.write_text(
+        """
+        name = "pairs"
+        warmup = "10m"
+        duration = "10m10s"
+        site = [{name = "a", hosts = 500}]
+        server = [{name = "x", site = "a"}, {name = "y", site = "a"}, {name = "z", site = "a"}]
+        link = [{between = ["a", "a"], delay = "20us"}]
+        condition = [{kind = "latency", delay = "300us", awake_delay = "1us"}]
+        """
+    )
+    with start_live_bench(scenario) as bench:
+        score = read_score(bench, expected_exit_code=0)
+    assert score["metrics"]["max_read_lag_ns"] > 100e6
+    assert score["exchange_count"] > 0.98 * score["request_count"]
+    assert score["bound_us"]["p99"] < 200
+
+
 def test_installed_bench_keeps_all_promises_through_real_faults(tmp_path: Path) -> None:
     program = install_programs(tmp_path, "curlew-bench-daemon", "curlew-bench-server")
     with start_live_bench(write_scenario(tmp_path, 38, *FAULTS), program=program) as bench:

@@ -1,7 +1,6 @@
 """The verdict of a live run whose bench, servers or store fail."""
 
 import contextlib
-import json
 import os
 import signal
 import sqlite3
@@ -18,7 +17,6 @@ from live_bench import (
     wait_for_children,
     write_scenario,
 )
-from open_bug import expect_open_bug
 from programs import pause_processes, wait_until
 from recorded_runs import read_sqlite_batches, record_run
 
@@ -71,6 +69,7 @@ def test_pause_of_the_scenario_is_no_lag_of_the_bench(tmp_path: Path) -> None:
     with start_live_bench(write_scenario(tmp_path, 13, SLOW_ROUTES, pause)) as bench:
         score = read_score(bench, expected_exit_code=0)
     assert 0 < score["metrics"]["max_read_lag_ns"] < 5e9
+    assert score["metrics"]["max_timer_lag_ns"] < 5e9
 
 
 @pytest.mark.parametrize(
@@ -107,24 +106,15 @@ def test_stalled_daemons_make_the_run_invalid(tmp_path: Path) -> None:
         daemons = wait_for_children(bench, "curlew-bench-daemon", HOST_COUNT)
         with pause_processes(daemons):
             time.sleep(10)
-        verdict = json.loads(bench.communicate(timeout=600)[0])["verdict"]
-    expect_open_bug(
-        verdict,
-        is_correct=verdict == "invalid",
-        has_symptom=verdict == "passed",
-        journal_file="bug-live-stalled-daemons-pass.md",
-    )
+        score = read_score(bench, expected_exit_code=1)
+    assert score["verdict"] == "invalid"
+    assert any("timers were more than 1 s late" in reason for reason in score["invalid_reasons"])
 
 
 def test_live_run_counts_alarms(tmp_path: Path) -> None:
     with start_live_bench(write_scenario(tmp_path, 25, (0, 'kind = "server_outage"'))) as bench:
         alarms = read_score(bench, expected_exit_code=0)["alarms"]
-    expect_open_bug(
-        alarms,
-        is_correct=alarms is None or "quorum_lost" in alarms,
-        has_symptom=alarms == {},
-        journal_file="bug-live-reports-no-alarms.md",
-    )
+    assert alarms["quorum_lost"] == HOST_COUNT
 
 
 def test_store_that_is_locked_at_the_start_does_not_stall_the_run(tmp_path: Path) -> None:

@@ -1,6 +1,8 @@
 #include <sched.h>
 #include <sys/prctl.h>
 
+#include <algorithm>
+
 #include "bench/emulation/counter_table.h"
 #include "bench/emulation/fault_injection.h"
 #include "bench/emulation/ptp_tunnel.h"
@@ -15,6 +17,7 @@ struct EmulationOptions {
   std::filesystem::path config_file;
   bool use_counter_table = false;
   std::optional<std::size_t> tunnel_host_index;
+  Duration max_read_delay{};
   std::optional<std::string> machine_id;
   std::optional<std::filesystem::path> fault_file;
 };
@@ -48,9 +51,10 @@ class EmulatedPlatform final : public DaemonPlatform {
     if (!options_.tunnel_host_index) {
       return DaemonPlatform::open_transport(server_address, clocks, options);
     }
+    const TunnelSettings settings{get_host_index(), options_.max_read_delay};
     return options.kind == SourceKind::kNtp
-               ? open_tunnel_transport(server_address, clocks, get_host_index())
-               : open_ptp_tunnel(server_address, options, clocks, get_host_index());
+               ? open_tunnel_transport(server_address, clocks, settings)
+               : open_ptp_tunnel(server_address, options, clocks, settings);
   }
 
   std::unique_ptr<HardwareClock> open_hardware_clock(const PhcPaths& paths,
@@ -78,17 +82,19 @@ Result<DaemonConfig> load_emulated_config(const EmulationOptions& options) {
 
 /// Lets the daemons of a core share timer interrupts, and keeps each from preempting the network
 /// emulator that wakes it. In the tunnel, neither delay changes a timestamp.
-void request_batch_scheduling() {
-  constexpr unsigned long kTimerSlackNs = 2'000'000;
+void request_batch_scheduling(Duration max_read_delay) {
+  constexpr Duration kMinTimerSlack = std::chrono::milliseconds{2};
+  constexpr int kTimerSlackDivisor = 16;
+  const Duration timer_slack = std::max(kMinTimerSlack, max_read_delay / kTimerSlackDivisor);
   const sched_param parameters{};
   ::sched_setscheduler(0, SCHED_BATCH, &parameters);
-  ::prctl(PR_SET_TIMERSLACK, kTimerSlackNs);
+  ::prctl(PR_SET_TIMERSLACK, static_cast<unsigned long>(timer_slack.count()));
 }
 
 Result<int> run_emulated_daemon(const EmulationOptions& options) {
   enable_table_counter();
   if (options.tunnel_host_index) {
-    request_batch_scheduling();
+    request_batch_scheduling(options.max_read_delay);
   }
   EmulatedPlatform platform(options);
   CURLEW_RETURN_IF_ERROR(
@@ -108,6 +114,8 @@ void define_program(Command& program) {
           "--tunnel-host-index", options.tunnel_host_index,
           "Exchange tunneled packets with the network emulator of curlew-bench, as this host")
       .set_range(0, UINT32_MAX);
+  program.add_option("--max-read-delay", options.max_read_delay,
+                     "Let a tunneled packet wait this long for the next timer");
   program.add_option("--machine-id", options.machine_id, "Replaces /etc/machine-id");
   program.add_option("--fault-file", options.fault_file, "Injects disk faults and suspensions")
       .set_value_name("FILE");
