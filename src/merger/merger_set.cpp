@@ -164,6 +164,7 @@ Result<StreamObservations> MergerSet::fetch_observations(std::size_t merger_inde
 
 std::vector<MergerTransport*> MergerSet::list_reachable_mergers(SliceGrid grid) {
   std::vector<MergerTransport*> transports;
+  transports.reserve(mergers_.size());
   const std::scoped_lock lock(mutex_);
   for (const Merger& merger : mergers_) {
     transports.push_back(merger.status && merger.status->grid == grid ? merger.transport.get()

@@ -70,7 +70,7 @@ Result<StreamFollower> StreamFollower::open_stream(FollowerOptions options) {
   }
   follower.slices_ = start.grid.get_slices({from_ns, options.to_ns});
   follower.next_slice_ = follower.window_end_ = follower.slices_.begin;
-  follower.statuses_.resize(options.merger_locations.size());
+  follower.merger_progress_.resize(options.merger_locations.size());
   follower.warning_time_ = SteadyClock::now() + kWaitWarningInterval;
   follower.options_ = std::move(options);
   return follower;
@@ -101,19 +101,23 @@ Result<> StreamFollower::poll_changes() {
   if (now > poll_time_ + kSliceRetryInterval) {
     changed_slices_.insert_range({next_slice_, std::min(next_slice_ + 1, window_end_)});
   }
-  poll_time_ = now + std::max(kStatusPollInterval, std::ssize(statuses_) * kMinStatusRequestGap);
+  poll_time_ =
+      now + std::max(kStatusPollInterval, std::ssize(merger_progress_) * kMinStatusRequestGap);
   if (now >= retry_time_ && (next_slice_ < slices_.end || !pending_slices_.empty())) {
     retry_time_ = now + kSliceRetryInterval;
     queue_retries();
   }
   std::vector<MergerSet::Status> statuses = mergers_->poll_statuses(grid_);
   quorum_.observe_statuses(statuses, now);
-  auto previous = statuses_.begin();
-  for (MergerSet::Status& status : statuses) {
-    if (status) {
-      status->list_changes(*previous, changed_slices_, {slices_.begin, window_end_});
+  for (std::size_t index = 0; index < statuses.size(); ++index) {
+    if (const MergerSet::Status& status = statuses[index]; status) {
+      MergerProgress& progress = merger_progress_[index];
+      if (progress.position) {
+        status->list_changes(*progress.position, changed_slices_, {slices_.begin, window_end_});
+      }
+      progress.position = status->get_change_position();
+      progress.skipped_slices.move_prefix(kStreamLimit, changed_slices_);
     }
-    *previous++ = status ? std::optional(std::move(*status)) : std::nullopt;
   }
   return check_expired_slices();
 }
@@ -208,7 +212,13 @@ void StreamFollower::start_query(std::int64_t slice_index) {
             {*mergers_, slice_index, {options_.from_ns.value_or(0), options_.to_ns}, signal_}});
   }
   ActiveSlice& active = position->second;
-  active.query.request_manifests(mergers_->list_reachable_mergers(grid_));
+  const std::vector<MergerTransport*> mergers = mergers_->list_reachable_mergers(grid_);
+  for (std::size_t index = 0; index < mergers.size(); ++index) {
+    if (mergers[index] == nullptr) {
+      merger_progress_[index].skipped_slices.insert_range({slice_index, slice_index + 1});
+    }
+  }
+  active.query.request_manifests(mergers);
   active.query.advance_reads();
   active.is_examined = false;
 }

@@ -76,6 +76,12 @@ class StreamFollower {
     std::vector<std::string> warnings;
   };
 
+  /// Together, these give the slices to read again when an unreachable merger returns.
+  struct MergerProgress {
+    std::optional<ChangePosition> position;  ///< Of its last status.
+    SliceSet skipped_slices;                 ///< They were read while it was unreachable.
+  };
+
   StreamFollower() = default;
 
   /// Waits up to 10 s for a quorum.
@@ -108,7 +114,7 @@ class StreamFollower {
   SliceGrid grid_;
   SliceRange slices_;
   std::int64_t next_slice_ = 0;
-  std::vector<std::optional<MergerStatus>> statuses_;
+  std::vector<MergerProgress> merger_progress_;
   std::shared_ptr<ReadSignal> signal_ = std::make_shared<ReadSignal>();
   std::map<std::int64_t, ActiveSlice> active_slices_;
   /// Limits both the slices from `next_slice_` on and the revisions that are read at once.

@@ -212,6 +212,45 @@ def test_later_revision_of_a_slow_merger_is_reported(stream: DirectoryStream) ->
     assert (revision["from_ns"], revision["event_count"]) == (stream.start_ns, 101)
 
 
+def test_reader_repeats_only_the_slices_that_it_read_without_a_merger(
+    stream: DirectoryStream,
+) -> None:
+    merge_one_file(stream)
+    stream.wait_for_states(["complete"] * 20)
+    first_manifest = f"/{stream.start_ns // SLICE_NS}.manifest"
+    is_down = threading.Event()
+
+    def drop_responses(_: str, body: bytes) -> Iterator[bytes]:
+        if not is_down.is_set():
+            yield body
+
+    with (
+        serve_merger(stream.directory / "merger0") as server,
+        start_program(
+            *("curlewctl", "follow", server.option, "--merger=merger1", "--format=manifests"),
+            cwd=stream.directory,
+            stdout=subprocess.PIPE,
+        ) as reader,
+    ):
+
+        def read_until(time_ns: int) -> int:
+            """Returns the index of the last slice that was read."""
+            assert reader.stdout is not None
+            starts_ns = (json.loads(line)["from_ns"] for line in reader.stdout)
+            return next(int(start_ns) for start_ns in starts_ns if start_ns > time_ns) // SLICE_NS
+
+        server.split_body = drop_responses
+        read_until(time.time_ns() + SECOND_NS)
+        wait_until(lambda: server.count_sent_bytes(first_manifest), "the first manifest")
+        is_down.set()
+        skipped_slice = read_until(time.time_ns() + SECOND_NS)
+        read_until(time.time_ns() + SECOND_NS)
+        server.sent_parts.clear()
+        is_down.clear()
+        wait_until(lambda: server.count_sent_bytes(f"/{skipped_slice}.manifest"), "the slice")
+    assert server.count_sent_bytes(first_manifest) == 0
+
+
 def test_directory_that_blocks_stops_neither_a_reader_nor_a_peer(stream: DirectoryStream) -> None:
     stream.write_file("a/feed.stamps", [stream.start_ns + n * 10**8 for n in range(1, 99)])
     (stream.directory / "merger1").mkdir()
