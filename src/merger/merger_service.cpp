@@ -24,7 +24,7 @@ constexpr Duration kExpectedWatermarkLag = milliseconds{180};
 constexpr std::size_t kExtraJobCount = 3;
 /// Copies wait for the network and the disk, and need little CPU time.
 constexpr std::size_t kMaxCopyJobCount = 8;
-constexpr std::size_t kMaxBackgroundJobCount = 2;
+constexpr std::size_t kMaxBackgroundJobCount = 4;
 /// No slice waits for a poll. It may need a handshake, or queue behind the jobs' transfers.
 constexpr std::chrono::seconds kMinPollTimeout{5};
 constexpr milliseconds kTickInterval{10};

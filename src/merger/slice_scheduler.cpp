@@ -145,8 +145,12 @@ bool SliceScheduler::can_start_job(QueueKind kind) const {
            (!has_new_slices || copy_count < kMaxBusyCopyJobCount);
   }
   const std::size_t background_count = queues_.get_running_jobs().size() - new_count - copy_count;
-  if (has_new_slices || background_count >= options_.max_background_job_count) {
+  if (background_count >= options_.max_background_job_count) {
     return false;
+  }
+  // Readers cannot use the new slices until the earlier ones are complete.
+  if (has_new_slices) {
+    return kind == QueueKind::kAwaited && queues_.count_running_jobs(kind) == 0;
   }
   // Checks can last long, and a retry can time out, so each takes one job at most.
   if (kind == QueueKind::kRetry) {

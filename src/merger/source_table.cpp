@@ -55,7 +55,13 @@ bool join_record(SourceRecord& record, const SourceRecord& other) {
     record.line_lifetime = std::max(record.line_lifetime, other.line_lifetime);
     add_lifetimes(record.lifetimes, other.lifetimes);
     record.is_retired = record.is_retired && other.is_retired;
-    record.first_covered_ns = std::min(record.first_covered_ns, other.first_covered_ns);
+    // The coverage of an earlier host would extend the last lifetime over that host's `to`.
+    record.first_covered_ns = kStreamLimit;
+    for (const SourceRecord* input : {&previous, &other}) {
+      if (input->lifetimes.back().overlaps(record.lifetimes.back())) {
+        record.first_covered_ns = std::min(record.first_covered_ns, input->first_covered_ns);
+      }
+    }
   }
   // An edit replaces only the last lifetime, and its merger may not have known the earlier ones.
   for (const SourceRecord* input : {&previous, &other}) {

@@ -185,6 +185,78 @@ TEST(SliceSchedulerClockTest, LastListingsOfRemovedHostsDoNotStopTheRetention) {
   EXPECT_EQ(scheduler.get_oldest_used_slice(), kFirstSlice + 20);
 }
 
+TEST(SliceSchedulerRetentionTest, MergerOwnsTheSlicesThatAPeerWithAShorterRetentionHasLetExpire) {
+  for (const std::int64_t peer_retention_ns : {std::int64_t{60}, kStreamLimit}) {
+    SliceScheduler scheduler({.grid = {10},
+                              .slices = {0, 10},
+                              .merger_count = 2,
+                              .takeover_timeout_ns = 1000,
+                              .resumed_slice = 10},
+                             0);
+    MergerStatus peer{
+        .merger_index = 1, .merger_count = 2, .next_slice = 10, .retention_ns = peer_retention_ns};
+    std::set<std::int64_t> owned_slices;
+    for (const std::int64_t first_slice : {0, 4}) {
+      peer.first_slice = first_slice;
+      scheduler.observe_peer(1, &peer);
+      scheduler.advance_time(100);
+      while (const std::optional<SliceJob> job = scheduler.start_job()) {
+        if (job->is_owner && job->slice_index % 2 == 1) {
+          owned_slices.insert(job->slice_index);
+        }
+        scheduler.finish_job(*job, {});
+      }
+    }
+    EXPECT_EQ(owned_slices,
+              (peer_retention_ns == 60 ? std::set<std::int64_t>{1, 3} : std::set<std::int64_t>{}));
+  }
+}
+
+TEST(SliceSchedulerSourceTest, CompleteSliceIsCheckedAgainButDoesNotWaitForAnUnreachableSource) {
+  SliceScheduler scheduler({.grid = {10}, .slices = {0, 2}, .resumed_slice = 2}, 1);
+  const SourceListing listing{.version = {.index_id = 1}, .watermark_ns = 100};
+  scheduler.observe_source(0, &listing);
+  scheduler.observe_source(0, nullptr);
+  scheduler.advance_time(100);
+  while (const std::optional<SliceJob> job = scheduler.start_job()) {
+    const SourceOutcome source{
+        .error = "unreachable", .was_contacted = true, .is_complete = job->slice_index == 0};
+    scheduler.finish_job(*job, {.sources = {source}});
+  }
+  EXPECT_EQ(scheduler.get_sources()[0].find_first_waiting_slice(), 1);
+  scheduler.observe_source(0, &listing);
+  scheduler.advance_time(100);
+  EXPECT_EQ(scheduler.count_queued_slices(JobKind::kCheck), 1);
+  EXPECT_EQ(scheduler.count_queued_slices(JobKind::kRevision), 1);
+}
+
+TEST(SliceSchedulerCheckpointTest, ResumedRunAnnouncesEverySliceThatItMayHaveStoredBeforeACrash) {
+  const SchedulerOptions options{.grid = {10}, .slices = {0, 9000}, .resumed_slice = 9000};
+  SliceScheduler crashed(options, 1);
+  SourceListing listing{.version = {.index_id = 1}};
+  crashed.observe_source(0, &listing);
+  crashed.advance_time(100'000);
+  while (const std::optional<SliceJob> job = crashed.start_job()) {
+    crashed.finish_job(*job, {});
+  }
+  for (int count = 0; count < 2; ++count) {
+    std::ignore = crashed.make_checkpoint();
+    crashed.confirm_checkpoint();
+  }
+  const ChangePosition position = crashed.update_status().get_change_position();
+  listing.late_changes = {{++listing.version.late_change_count, {5000, 5001}}};
+  crashed.observe_source(0, &listing);
+  ASSERT_EQ(crashed.start_job().value().slice_index, 500);
+  ASSERT_TRUE(crashed.needs_checkpoint(500));
+
+  SliceScheduler resumed(SchedulerOptions{.grid = {10}, .slices = {0, 9000}, .run_id = 1}, 1);
+  resumed.resume_run(crashed.make_checkpoint());
+  SliceSet slices;
+  resumed.update_status().list_changes(position, slices, {0, 9000});
+  EXPECT_TRUE(slices.contains(500));
+  EXPECT_LT(slices.count_slices(), 400);
+}
+
 TEST(SliceSchedulerCopyTest, SliceCountsAsQueuedWhileItRunsOrAwaitsItsRetry) {
   SliceScheduler scheduler({.grid = {10}, .slices = {0, 1}, .resumed_slice = 1}, 0);
   scheduler.advance_time(1000);

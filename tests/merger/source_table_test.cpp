@@ -117,6 +117,20 @@ TEST(SourceTableTest, SliceNextToALifetimeWaitsAndAnOverrunOutlastsTheRemoval) {
   EXPECT_EQ(peer.get_record().get_role({2 * kEndNs, 3 * kEndNs}), SourceRole::kExpected);
 }
 
+TEST(SourceTableTest, TieOfARemovalAndAReplacementKeepsTheEndOfTheFirstHost) {
+  TableEditor merger;
+  ASSERT_TRUE(merger.start_with(0, kOpenEnd));
+  ASSERT_TRUE(merger.get_record().add_coverage(1, {10, 20}));
+  ASSERT_TRUE(merger.start_with(0, 100));
+  TableEditor emptied_peer;
+  ASSERT_TRUE(emptied_peer.start_with(0, 100));
+  ASSERT_TRUE(emptied_peer.start_with(200, kOpenEnd));
+  merger.table.join_table(emptied_peer.table);
+  ASSERT_TRUE(merger.start_with(200, kOpenEnd));
+  EXPECT_THAT(merger.get_record().lifetimes,
+              ElementsAre(StreamInterval{0, 100}, StreamInterval{200, kOpenEnd}));
+}
+
 TEST(SourceTableTest, SliceBetweenTwoOverrunsIsNotExpected) {
   SourceRecord record{.lifetimes = {{0, 1}}};
   for (const std::int64_t second : {5, 7, 8}) {

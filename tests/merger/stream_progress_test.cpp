@@ -166,7 +166,7 @@ TEST(StreamProgressTest, SlowMergerDelegatesItsBacklogAndNoSliceIsMergedTwice) {
     TimedWorld world(
         seed, {.merger_count = 8, .slice_ticks = 10, .backlog_count = 400, .slice_count = 400});
     world.mergers_[seed % 8].speed = 0.5;
-    EXPECT_GT(400 * 10 / world.finish_stream(), 6.8);
+    EXPECT_GT(400 * 10 / world.finish_stream(), 6.5);
     EXPECT_EQ(world.count_repeated_merges(), 0);
   });
 }

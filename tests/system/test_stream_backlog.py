@@ -99,6 +99,23 @@ def test_backlog_is_merged_once_although_sources_exceed_the_timeout(
     assert [json.loads(line)["revision"] for line in lines] == [1] * 20
 
 
+def test_restart_reads_no_old_manifest_unless_its_directory_is_a_copy(tmp_path: Path) -> None:
+    generate_sources(tmp_path, 1000, "3s")
+    arguments = list_arguments(tmp_path, "--slice-length=10ms", "--to", START_NS + 3 * 10**9)
+    assert run_program("curlewctl", *arguments, timeout=120).returncode == 0
+    output = tmp_path / "output"
+    damaged, deleted, *_ = sorted(output.glob("slices/*/*.manifest"))
+    damaged.write_bytes(b"damaged")
+    deleted.unlink()
+    assert run_program("curlewctl", *arguments, timeout=120).returncode == 0
+    assert deleted.exists()
+    assert damaged.read_bytes() == b"damaged"
+    # A backup can have a checkpoint that is newer than its slices.
+    shutil.copytree(output.rename(tmp_path / "original"), output)
+    assert run_program("curlewctl", *arguments, timeout=120).returncode == 0
+    assert damaged.read_bytes() != b"damaged"
+
+
 def test_retention_deletes_slices_and_the_reader_says_so(tmp_path: Path) -> None:
     generate_sources(tmp_path, 1000, "1s")
     arguments = list_arguments(tmp_path, "--slice-length=10ms", "--to", START_NS + 20_000_000)
