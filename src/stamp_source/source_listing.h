@@ -130,6 +130,8 @@ struct SourceListing {
   std::vector<StreamInterval> unproved_gaps;
   /// The interval's losses that `may_be_merged`. They say which bytes `ranges` omit.
   std::vector<ListedLoss> reindexed_losses;
+  /// Any interval before this time has a gap, and neither ranges nor losses.
+  std::int64_t begin_ns = stamp_format::kNoTimeNs;
 
   [[nodiscard]] bool is_complete(const StreamInterval& interval) const {
     return watermark_ns >= interval.end_ns && !has_gap;
