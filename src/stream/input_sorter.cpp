@@ -30,6 +30,33 @@ void mark_inverted_overlaps(Events first, Events second) {
   }
 }
 
+/// Sorts by insertion, which is fastest for slight disorder. Returns false if that is too slow, and
+/// leaves the other inverted pairs in their order.
+bool sort_nearby_events(Events events) {
+  constexpr std::size_t kMaxMovesPerEvent = 4;
+  std::size_t move_count = 0;
+  for (std::size_t next = 1; next < events.size(); ++next) {
+    if (events[next].get_time_ns() >= events[next - 1].get_time_ns()) [[likely]] {
+      continue;
+    }
+    if (move_count > kMaxMovesPerEvent * next) {
+      return false;
+    }
+    StampedEvent event = events[next];
+    std::size_t index = next;
+    for (; index > 0 && events[index - 1].get_time_ns() > event.get_time_ns(); --index) {
+      StampedEvent& higher = events[index] = events[index - 1];
+      if (event.is_synchronized && higher.is_synchronized &&
+          event.stamp.latest_ns >= higher.stamp.earliest_ns) {
+        event.is_uncertain = higher.is_uncertain = true;
+      }
+    }
+    events[index] = event;
+    move_count += next - index;
+  }
+  return true;
+}
+
 /// A merge sort meets each inverted pair in exactly one merge.
 void sort_events(Events events) {  // NOLINT(misc-no-recursion): the depth is logarithmic.
   if (std::ranges::is_sorted(events, {}, kGetTimeNs)) {
@@ -51,7 +78,9 @@ void sort_events(Events events) {  // NOLINT(misc-no-recursion): the depth is lo
 }  // namespace
 
 void sort_input_events(EventBatch& batch) {
-  sort_events(batch.events);
+  if (!sort_nearby_events(batch.events)) {
+    sort_events(batch.events);
+  }
   if (batch.text.empty()) {
     return;
   }
