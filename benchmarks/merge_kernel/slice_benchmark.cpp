@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <malloc.h>
 #include <tbb/parallel_for.h>
 
 #include <ctime>
@@ -129,15 +130,29 @@ class EventChecker {
   bool is_ordered_ = true;
 };
 
-/// Prints the CPU time and the elapsed time of `run`, which returns its event count.
+/// Returns the field `name` of /proc/self/status.
+std::uint64_t read_memory_kib(std::string_view name) {
+  std::ifstream file("/proc/self/status");
+  for (std::string word; file >> word && word != name;) {
+  }
+  std::uint64_t size_kib = 0;
+  file >> size_kib;
+  return size_kib;
+}
+
+/// Prints the CPU time, the elapsed time and the peak memory of `run`, which returns its event
+/// count.
 void time_phase(std::string_view name, const auto& run) {
+  ::malloc_trim(0);
+  std::ofstream("/proc/self/clear_refs") << "5";  // Resets the peak.
+  const std::uint64_t initial_kib = read_memory_kib("VmHWM:");
   const std::clock_t start_ticks = std::clock();
   const auto start = std::chrono::steady_clock::now();
   const auto event_count = static_cast<double>(run());
   const std::chrono::duration<double, std::nano> elapsed = std::chrono::steady_clock::now() - start;
-  fmt::print("{} {:.1f} ns ({:.1f} elapsed), ", name,
+  fmt::print("{} {:.1f} ns ({:.1f} elapsed, {} MiB), ", name,
              1e9 * static_cast<double>(std::clock() - start_ticks) / CLOCKS_PER_SEC / event_count,
-             elapsed.count() / event_count);
+             elapsed.count() / event_count, (read_memory_kib("VmHWM:") - initial_kib) >> 10);
 }
 
 /// Times a slice without the first source, the revision that adds it, the whole slice and a reader.

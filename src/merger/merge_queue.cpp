@@ -14,9 +14,10 @@ void MergeQueue::run_merge(const SliceJob& job, SliceRequest& request,
       std::min(cost.segment_count, max_buffer_size / kMergeThreadMemorySize), 1,
       request.previous.empty() || request.inputs.empty() ? thread_count_ : 1));
   // A thread has several segments in a round if it can, because each round ends with idle threads.
-  request.buffer_byte_count = std::min(
-      max_buffer_size,
-      kMergeThreadMemorySize * std::min<std::size_t>(cost.segment_count, 3 * max_thread_count));
+  request.buffer_byte_count =
+      std::min(max_buffer_size,
+               kMergeThreadMemorySize *
+                   std::min<std::size_t>(cost.segment_count, std::size_t{3} * max_thread_count));
   const std::size_t memory_size = cost.file_memory_size + request.buffer_byte_count;
   const bool is_small = cost.segment_count <= 4;
 

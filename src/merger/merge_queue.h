@@ -26,8 +26,6 @@ class MergeQueue {
   /// older ones.
   void run_merge(const SliceJob& job, SliceRequest& request, const std::function<void()>& merge);
 
-  void set_backlog(std::size_t /*slice_count*/) {}
-
  private:
   int thread_count_;
   std::size_t memory_size_ = std::size_t{1} << 30;

@@ -6,32 +6,30 @@
 namespace curlew {
 namespace {
 
-/// Adds to `side` the events of the round that are on its side of `positions`.
+/// Extends the ends on one side of a point by the events of a run.
 template <typename Ends>
-SideEnds<Ends> scan_side(const SliceRound& round, const RunPositions& positions,
-                         std::int64_t time_ns, std::int64_t limit_ns, SideEnds<Ends> side) {
-  constexpr bool kIsEarlier = std::is_same_v<Ends, LatestEnds>;
-  for (std::size_t run_index = 0; run_index < positions.size(); ++run_index) {
-    const SettledRun& run = round.runs[run_index];
-    const FileClock& clock = round.clocks[run.get_file_index()];
-    const std::uint32_t position = positions[run_index];
-    // Returns whether an event at `event_ns`, or one further from the point, can change `side`.
-    const auto is_relevant = [&](std::int64_t event_ns) {
-      const std::int64_t end_ns =
-          kIsEarlier ? add_saturating(event_ns, clock.max_latest_distance_ns)
-                     : subtract_saturating(event_ns, clock.max_earliest_distance_ns);
-      return event_ns == time_ns || ((kIsEarlier ? end_ns >= limit_ns : end_ns <= limit_ns) &&
-                                     side.intervals.is_candidate(end_ns, clock.overlap_group));
-    };
-    if (kIsEarlier ? position == run.get_count() && !is_relevant(run.get_last_time_ns())
-                   : position == 0 && !is_relevant(run.get_first_time_ns())) {
-      continue;  // This saves a cache miss.
-    }
+struct SideScan {
+  static constexpr bool kIsEarlier = std::is_same_v<Ends, LatestEnds>;
+
+  /// Returns whether an event at `event_ns`, or one further from the point, can change `side`.
+  [[nodiscard]] bool is_relevant(std::int64_t event_ns, const FileClock& clock) const {
+    const std::int64_t end_ns = kIsEarlier
+                                    ? add_saturating(event_ns, clock.max_latest_distance_ns)
+                                    : subtract_saturating(event_ns, clock.max_earliest_distance_ns);
+    return event_ns == time_ns || ((kIsEarlier ? end_ns >= limit_ns : end_ns <= limit_ns) &&
+                                   side.intervals.is_candidate(end_ns, clock.overlap_group));
+  }
+
+  void add_run(const SettledRun& run, std::uint32_t position, const FileClock& clock) {
     const std::uint32_t count = kIsEarlier ? position : run.get_count() - position;
+    if (count == run.get_count() &&
+        !is_relevant(kIsEarlier ? run.get_last_time_ns() : run.get_first_time_ns(), clock)) {
+      return;  // This saves a cache miss.
+    }
     for (std::uint32_t distance = 0; distance < count; ++distance) {
       const StampedEvent event =
           run.get_event(kIsEarlier ? position - 1 - distance : position + distance);
-      if (!is_relevant(event.get_time_ns())) {
+      if (!is_relevant(event.get_time_ns(), clock)) {
         break;
       }
       if (event.is_synchronized) {
@@ -43,8 +41,19 @@ SideEnds<Ends> scan_side(const SliceRound& round, const RunPositions& positions,
       }
     }
   }
-  return side;
-}
+
+  SideEnds<Ends> scan_runs(const SliceRound& round, const RunPositions& positions) {
+    for (std::size_t index = 0; index < positions.size(); ++index) {
+      add_run(round.runs[index], positions[index],
+              round.clocks[round.runs[index].get_file_index()]);
+    }
+    return side;
+  }
+
+  SideEnds<Ends> side;
+  std::int64_t time_ns;
+  std::int64_t limit_ns;
+};
 
 /// Marks each event that conflicts with `side`, or with an event before it in `order`.
 template <typename Ends>
@@ -73,13 +82,13 @@ void mark_from_side(SideEnds<Ends> side, const auto& order, std::span<const File
 SideEnds<LatestEnds> SliceRound::find_earlier_ends(const RunPositions& positions,
                                                    std::int64_t time_ns,
                                                    std::int64_t limit_ns) const {
-  return scan_side(*this, positions, time_ns, limit_ns, earlier_ends);
+  return SideScan<LatestEnds>{earlier_ends, time_ns, limit_ns}.scan_runs(*this, positions);
 }
 
 SideEnds<EarliestEnds> SliceRound::find_later_ends(const RunPositions& positions,
                                                    std::int64_t time_ns,
                                                    std::int64_t limit_ns) const {
-  return scan_side(*this, positions, time_ns, limit_ns, later_ends);
+  return SideScan<EarliestEnds>{later_ends, time_ns, limit_ns}.scan_runs(*this, positions);
 }
 
 void SliceRound::mark_events(const RunPositions& begin, const RunPositions& end,

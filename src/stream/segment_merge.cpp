@@ -149,12 +149,10 @@ class SegmentMerge {
         decoder_(sources_),
         writer_(writer),
         segment_event_count_(request.segment_event_count),
-        encoders_(tbb::this_task_arena::max_concurrency()) {
-    constexpr std::size_t kMaxSegmentsPerThread = 4;
-    round_segment_count_ =
-        encoders_.size() * std::clamp<std::size_t>(request.buffer_byte_count /
-                                                       kMergeThreadMemorySize / encoders_.size(),
-                                                   1, kMaxSegmentsPerThread);
+        encoders_(tbb::this_task_arena::max_concurrency()),
+        buffer_size_(
+            std::max(request.buffer_byte_count, encoders_.size() * kMergeThreadMemorySize)),
+        file_memory_size_(estimate_merge_cost(request).file_memory_size) {
     for (const OverlapMarker::SourceOrder& order : merger.list_source_orders()) {
       clock_indices_.push_back(order.clock_index);
       round_.clocks.push_back({order.has_ordered_overlaps ? order.clock_index : kUnorderedGroup});
@@ -162,22 +160,47 @@ class SegmentMerge {
   }
 
   Result<> write_all_segments() {
-    Result<> result;
-    for (std::uint64_t extra_count = 0; result && !is_finished_;) {
-      result = decoder_
-                   .decode_events(round_segment_count_ * segment_event_count_ +
-                                  segment_event_count_ / 4 + extra_count)
-                   .and_then([&] { return run_round(); })
-                   .map([&](bool has_segment) {
-                     // The decoder's estimate was too high.
-                     extra_count = has_segment ? 0 : 2 * extra_count + segment_event_count_;
-                   });
-    }
+    const Result<> result = run_rounds();
     write_task_.wait();
     return result ? write_result_ : result;
   }
 
  private:
+  Result<> run_rounds() {
+    const std::uint64_t slack_count = segment_event_count_ / 4 + 1;
+    CURLEW_RETURN_IF_ERROR(decoder_.decode_events(slack_count));
+    list_runs();
+    for (std::uint64_t extra_count = 0; !is_finished_;) {
+      const std::size_t segment_count = choose_segment_count();
+      CURLEW_RETURN_IF_ERROR(
+          decoder_.decode_events(segment_count * segment_event_count_ + slack_count + extra_count));
+      CURLEW_ASSIGN_OR_RETURN(const bool has_segment, run_round(segment_count));
+      // Without a segment, the decoder's estimate was too high.
+      extra_count = has_segment ? 0 : 2 * extra_count + segment_event_count_;
+    }
+    return {};
+  }
+
+  /// Returns how many segments fit in the buffer, if their events are as large as the last listed
+  /// ones. The caller's estimate assumes one word for each.
+  [[nodiscard]] std::size_t choose_segment_count() const {
+    constexpr std::size_t kMaxSegmentsPerThread = 4;
+    std::uint64_t event_count = 1;
+    std::uint64_t byte_count = sizeof(std::uint64_t);
+    for (const SettledRun& run : round_.runs) {
+      event_count += run.get_count();
+      byte_count += run.get_count() * run.get_events().get_event_size();
+    }
+    const std::size_t size_factor = (byte_count / event_count + 5) / sizeof(std::uint64_t);
+    const std::size_t file_excess =
+        std::min((size_factor - 1) * file_memory_size_, buffer_size_ / 2);
+    const std::size_t count = (buffer_size_ - file_excess) / (size_factor * kMergeThreadMemorySize);
+    const std::size_t thread_count = encoders_.size();
+    return count < thread_count
+               ? std::max<std::size_t>(count, 1)
+               : std::min(count / thread_count, kMaxSegmentsPerThread) * thread_count;
+  }
+
   void list_runs() {
     constexpr std::size_t kGroupSize = 128;
     std::vector<std::vector<SettledRun>> groups((sources_.size() + kGroupSize - 1) / kGroupSize);
@@ -199,19 +222,19 @@ class SegmentMerge {
     for (const std::vector<SettledRun>& runs : groups) {
       round_.runs.insert(round_.runs.end(), runs.begin(), runs.end());
     }
-    for (std::size_t file = 0; file < sources_.size(); ++file) {
-      const auto add_to = [group = round_.clocks[file].overlap_group](auto& side) {
+    for (std::size_t file = 0; const MergeSource& source : sources_) {
+      const auto add_to = [group = round_.clocks[file++].overlap_group](auto& side) {
         return [&side, group](std::int64_t time_ns, std::uint32_t /*interface_bits*/) {
           side.intervals.add_end(time_ns, group);
         };
       };
-      sources_[file].get_outside_ends().latest_before.visit_ends(add_to(round_.earlier_ends));
-      sources_[file].get_outside_ends().earliest_after.visit_ends(add_to(round_.later_ends));
+      source.get_outside_ends().latest_before.visit_ends(add_to(round_.earlier_ends));
+      source.get_outside_ends().earliest_after.visit_ends(add_to(round_.later_ends));
     }
   }
 
   /// Returns false if too few events are within the horizon for a segment.
-  Result<bool> run_round() {
+  Result<bool> run_round(std::size_t expected_count) {
     list_runs();
     const std::optional<Horizon> unread_horizon = decoder_.find_horizon();
     const bool has_ended = !unread_horizon;
@@ -221,9 +244,9 @@ class SegmentMerge {
     const std::size_t available_count =
         (event_count + (has_ended ? segment_event_count_ - 1 : 0)) / segment_event_count_;
     // The last round takes a remainder, for which most threads would otherwise be idle.
-    const std::size_t segment_count = has_ended && available_count < 2 * round_segment_count_
+    const std::size_t segment_count = has_ended && available_count < 2 * expected_count
                                           ? available_count
-                                          : std::min(available_count, round_segment_count_);
+                                          : std::min(available_count, expected_count);
     is_finished_ = has_ended && segment_count == available_count;
     if (segment_count == 0) {
       return false;
@@ -294,8 +317,9 @@ class SegmentMerge {
   SourceDecoder decoder_;
   SliceWriter& writer_;
   std::size_t segment_event_count_;
-  std::size_t round_segment_count_ = 0;
   std::vector<std::unique_ptr<SegmentEncoder>> encoders_;  ///< By thread.
+  std::size_t buffer_size_;
+  std::size_t file_memory_size_;
   std::vector<std::uint32_t> clock_indices_;
   SliceRound round_;
   bool is_finished_ = false;

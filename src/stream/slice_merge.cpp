@@ -154,7 +154,7 @@ Result<SliceResult> merge_slice(const SliceRequest& request, const ByteWriteFunc
 
 MergeCost estimate_merge_cost(const SliceRequest& request) {
   constexpr std::size_t kEncodedEventSize = 2;
-  constexpr std::size_t kDecodedEventSize = 10;  // With the allocator's unused space.
+  constexpr std::size_t kDecodedEventSize = 8;
   constexpr std::size_t kFileStateSize = 4096;
   MergeCost cost;
   std::uint64_t event_count = 0;
@@ -166,7 +166,7 @@ MergeCost estimate_merge_cost(const SliceRequest& request) {
     event_count += byte_count / kEncodedEventSize;
     cost.file_memory_size +=
         kFileStateSize + kDecodedEventSize * std::min(byte_count / kEncodedEventSize,
-                                                      stamp_format::kMaxBlockEventCount);
+                                                      2 * stamp_format::kMaxBlockEventCount);
   }
   for (const PreviousRevision& previous : request.previous) {
     event_count += previous.reader->get_directory().totals.event_count;

@@ -87,7 +87,7 @@ inline constexpr std::size_t kMergeThreadMemorySize = std::size_t{18} << 20;
 
 struct MergeCost {
   std::size_t segment_count = 1;
-  std::size_t file_memory_size = 0;  ///< Each file's state, and its current decoded block.
+  std::size_t file_memory_size = 0;  ///< Each file's state, and two decoded blocks.
 };
 
 /// Assumes that the inputs' events have the usual size.

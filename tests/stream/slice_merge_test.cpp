@@ -205,7 +205,7 @@ TEST_P(SliceMergeTest, DamageEndsItsInputInAllSegments) {
   SliceRequest request = make_whole_request();
   std::string damaged = files[0].bytes;
   const std::size_t header_size = sizeof(stamp_format::FileHeader);
-  damaged[header_size + draw_below(std::ssize(damaged) - header_size)] ^= 1;
+  damaged[header_size + random() % (damaged.size() - header_size)] ^= 1;
   request.inputs[0].ranges = {{header_size, damaged.size()}};
   request.inputs[0].read_range = make_range_reader(damaged);
   request.segment_event_count = 1 + draw_below(10);
