@@ -77,16 +77,8 @@ class SliceUpdate {
     bases_ = select_bases(revisions_, manifest_, !blocks_.empty());
     omit_replaced_files();
     const bool needs_merge = bases_.size() != 1 || !blocks_.empty();
-    for (const StoredRevision& revision : revisions_) {
-      if (std::ranges::count(bases_, &revision.manifest, &MergeBase::manifest) != 0 &&
-          (needs_merge || !revision.is_local)) {
-        CURLEW_ASSIGN_OR_RETURN(std::string problem, io_.load_data(revision));
-        if (!problem.empty()) {
-          failed_inputs_.data[{revision.merger_index, revision.manifest.data.id}] =
-              std::move(problem);
-          return false;
-        }
-      }
+    if (Result<bool> is_loaded = load_bases(needs_merge); is_loaded != true) {
+      return is_loaded;
     }
     std::optional<MergedData> merged;
     if (needs_merge) {
@@ -127,6 +119,22 @@ class SliceUpdate {
   }
 
  private:
+  /// Returns false if the data of one cannot be read.
+  Result<bool> load_bases(bool needs_merge) {
+    for (const StoredRevision& revision : revisions_) {
+      if (std::ranges::count(bases_, &revision.manifest, &MergeBase::manifest) != 0 &&
+          (needs_merge || !revision.is_local)) {
+        CURLEW_ASSIGN_OR_RETURN(std::string problem, io_.load_data(revision));
+        if (!problem.empty()) {
+          failed_inputs_.data[{revision.merger_index, revision.manifest.data.id}] =
+              std::move(problem);
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
   /// A file that is merged again from its start comes from no base.
   void omit_replaced_files() {
     for (const NewBlocks& blocks : blocks_) {
