@@ -19,7 +19,7 @@ namespace curlew {
 namespace checkpoint_record {
 
 /// Any other version counts as absent.
-constexpr std::uint32_t kVersion = 1;
+constexpr std::uint32_t kVersion = 2;
 constexpr std::string_view kFileName = ".checkpoint";
 
 struct Format : FixedWidthFormat {
@@ -55,7 +55,7 @@ void visit_fields(MaybeConst<ChangePosition> auto& position, auto& visitor) {
 
 void visit_fields(MaybeConst<ListingPosition> auto& position, auto& visitor) {
   visitor(position.version.index_id, position.version.late_change_count, position.watermark_ns,
-          position.unproved_gaps);
+          position.begin_ns, position.unproved_gaps);
 }
 
 void visit_fields(MaybeConst<SourceCheckpoint> auto& source, auto& visitor) {

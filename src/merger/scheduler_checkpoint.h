@@ -18,6 +18,7 @@ namespace curlew {
 struct ListingPosition {
   ListingVersion version;
   std::int64_t watermark_ns = 0;
+  std::int64_t begin_ns = 0;
   std::vector<StreamInterval> unproved_gaps;
 };
 

@@ -24,7 +24,8 @@ std::optional<ListingPosition> get_position(const SourceProgress& source) {
   if (!source.listing) {
     return source.resumed_position;
   }
-  return {{source.listing->version, source.listing->watermark_ns, source.listing->unproved_gaps}};
+  return {{source.listing->version, source.listing->watermark_ns, source.listing->begin_ns,
+           source.listing->unproved_gaps}};
 }
 
 std::shared_ptr<const SourceListing> summarize_listing(const SourceListing& listing) {
@@ -33,6 +34,7 @@ std::shared_ptr<const SourceListing> summarize_listing(const SourceListing& list
   summary->watermark_ns = listing.watermark_ns;
   summary->max_time_ns = listing.max_time_ns;
   summary->late_changes = listing.late_changes;
+  summary->begin_ns = listing.begin_ns;
   summary->boots = listing.boots;
   summary->unproved_gaps = listing.unproved_gaps;
   return summary;
@@ -157,9 +159,18 @@ void SourceTracker::observe_source(std::size_t index, const SourceListing* listi
   if (is_older && source.listing) {
     return;  // A concurrent request has overtaken this one.
   }
-  if (!is_same_index || is_older) {
+  if (!previous || is_older) {
     queues.add_all_slices(QueueKind::kCheck);
+  } else if (!is_same_index) {
+    // It adds nothing to the earlier slices, apart from a gap to those that wait for the source.
+    queues.add_range(QueueKind::kCheck,
+                     {options_.grid.get_slice_index(listing->begin_ns), kStreamLimit});
   } else {
+    // A new index may still be reading old files.
+    if (listing->begin_ns < previous->begin_ns) {
+      queues.add_range(QueueKind::kCheck,
+                       options_.grid.get_slices({listing->begin_ns, previous->begin_ns}));
+    }
     queue_changes(source, *previous, *listing, was_reachable, queues);
   }
   if (std::exchange(source.resumed_position, std::nullopt)) {

@@ -37,6 +37,24 @@ void sort_and_unite(std::vector<Value>& values, const auto& extend) {
   values.resize(count);
 }
 
+/// Returns the first time for which the index has anything but a gap.
+std::int64_t find_index_begin(const StampIndex& index) {
+  std::int64_t begin_ns = index.start_ns;
+  if (!index.pages.empty()) {
+    begin_ns = std::min(begin_ns, get_page_interval(index.pages.front().first).begin_ns);
+  }
+  for (const ListedLoss& loss : index.losses) {
+    begin_ns = std::min(begin_ns, loss.interval.begin_ns);
+  }
+  for (const auto& [id, indexed] : index.files) {
+    for (const IndexEntry& entry : indexed.entries) {
+      begin_ns =
+          std::min(begin_ns, get_cell_interval(entry.cell_number, entry.cell_number).begin_ns);
+    }
+  }
+  return begin_ns;
+}
+
 }  // namespace
 
 std::int64_t get_cell_number(std::int64_t time_ns) {
@@ -237,7 +255,8 @@ Result<SourceListing> select_interval(const StampIndex& index, const StreamInter
                         .watermark_ns = index.watermark_ns,
                         .max_time_ns = index.max_time_ns,
                         .late_changes = index.late_changes,
-                        .boots = index.boots};
+                        .boots = index.boots,
+                        .begin_ns = find_index_begin(index)};
   if (interval.begin_ns >= interval.end_ns) {
     return listing;
   }

@@ -32,6 +32,17 @@ TEST(ChangeLogTest, MissedLateChangesCoverAProportionalTime) {
   }
 }
 
+TEST(ChangeLogTest, ListingBeginsAtTheFirstStartEntryPageOrLoss) {
+  StampIndex index{.start_ns = get_page_interval(9).begin_ns};
+  EXPECT_EQ(select_interval(index, {})->begin_ns, index.start_ns);
+  index.files[{}].entries.push_back({.cell_number = 8 * kPageCellCount});
+  EXPECT_EQ(select_interval(index, {})->begin_ns, get_page_interval(8).begin_ns);
+  index.add_page(7);
+  EXPECT_EQ(select_interval(index, {})->begin_ns, get_page_interval(7).begin_ns);
+  index.add_loss({.interval = {5, 6}});
+  EXPECT_EQ(select_interval(index, {})->begin_ns, 5);
+}
+
 TEST(ChangeLogTest, MissedRevisionsOfAMergerCoverAProportionalNumberOfSlices) {
   MergerStatus status;
   for (std::int64_t slice = 0; slice < 5000; ++slice) {

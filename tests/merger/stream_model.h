@@ -72,6 +72,7 @@ struct Source {
 
   [[nodiscard]] SourceListing list_interval(const StreamInterval& interval) const {
     SourceListing result = listing;
+    result.begin_ns = index_start_ns;
     result.has_gap = interval.begin_ns < index_start_ns;
     for (std::uint64_t file_index = 0; file_index < files.size(); ++file_index) {
       const File& file = files[file_index];

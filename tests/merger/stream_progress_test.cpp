@@ -268,7 +268,7 @@ TEST(StreamProgressTest, UnreadableFileDelaysNeitherCopiesNorAnotherHostsRevisio
   });
 }
 
-TEST(StreamProgressTest, RestartsAndOutagesCostNoJobForOldSlices) {
+TEST(StreamProgressTest, RestartsOutagesAndLostHostDisksCostNoJobForOldSlices) {
   for_each_seed(3, [](std::uint32_t seed) {
     // One check of all slices would take 1,200 jobs.
     TimedWorld world(seed, {.merger_count = 3});
@@ -280,6 +280,11 @@ TEST(StreamProgressTest, RestartsAndOutagesCostNoJobForOldSlices) {
       world.resume_merger(1);
     };
     EXPECT_LT(world.count_added_jobs(60, interrupt_merger), 200);
+    const auto replace_index = [&] {
+      ++world.sources_[0].listing.version.index_id;
+      world.sources_[0].index_start_ns = world.now_ns_;
+    };
+    EXPECT_LT(world.count_added_jobs(60, replace_index), 100);
   });
 }
 
