@@ -45,6 +45,43 @@ The hottest instruction had 1.6% of the samples, and the next ones were square r
 conversions. Over half of the time is in the estimator and the host, which are the daemon's own code.
 The target needs less work for each exchange there, not better code generation.
 
+## A whole overloaded fleet
+
+The target was twice the speed. **It is met only where epochs are short.** With finite buffers, mispredictions can hold the epochs at 20 ms, and each one loaded every host's state.
+The fleet now keeps each host's next event and next poll outside the host, and runs only the hosts that are due, about a quarter of them. Background hosts need every host's demand in each epoch, so a sample still runs all.
+Without buffers, an epoch is 1 s, every host has events in it, and nothing can be skipped.
+
+User CPU seconds with `--declare 0.94 --no-snapshots`, alternating with a68c3bb6 on a machine with a load of 20 to 90. Each column of a cell has its own seed. Every pair had the same score in every field.
+
+| Scenario | Before | After | Gain |
+| --- | --- | --- | --- |
+| `overload-40000-50us`, buffers of 64, the first 100 s, 4 threads | 324, 287, 325 | 109, 117, 124 | 2.5 to 3.0 |
+| 10,000 hosts, 200 us, buffers of 16, 100 s | 67.0, 21.6, 21.8 | 27.5, 18.2, 18.7 | 1.2 to 2.4 |
+| `overload-40000-50us`, whole, 4 threads; one pair, side by side | 922 | 736 | 1.25 |
+| 2,000 hosts on 1 ms servers, 30 minutes | 76.3, 60.1, 66.5 | 55.7, 54.6, 58.3 | 1.1 to 1.4 |
+| `storm`, 100 hosts | 34.0, 36.1, 35.4 | 32.4, 34.8, 34.9 | 1.0 |
+| `storm-short`, 1,000 hosts, 8 threads | 280, 294 | 277, 312 | 0.9 to 1.0 |
+
+| Change | Gain by itself, in single runs |
+| --- | --- |
+| Run only the hosts that are due, sum their mispredictions on the workers, and prefetch less in short epochs | 2.3 with the buffers of 64; 1.0 to 1.15 with epochs of 1 s |
+| A run without a snapshot uses the snapshot's heap, with its huge pages | 1.16, for a sixth more memory: 9.6 GiB instead of 8.5 for the 40,000 hosts |
+| Report the queues' waits in parallel from 1,000 on | It moves 1% of the CPU time off the serial path. Not timed. |
+| Prefetch the next host and its daemon (not kept) | 20.8 s against 20.7 |
+| Prefetch the 20 or 60 KB that follow a host (not kept) | 25.5 and 26.1 s against 25.0 |
+
+What stands in the way is the host's own work, most of which is for each second and not for each request. A cost for each request therefore overstates the overload, in which hosts send less than half as many.
+
+| Microseconds for each host and second | |
+| --- | --- |
+| Six hosts in the same overload, which fit in the cache; estimated from their share of the profile | 13 |
+| 2,000 hosts with idle servers and long epochs | 15 |
+| The whole 40,000 before | 20 |
+| The whole 40,000 now | 16 |
+
+Half of 20 is below the time without cache misses, and no function has over 6% of that. The memory is as diffuse: the largest parts of a host are the refinement's pending probes and the exchange log
+with 22 KB each, and the servers' state with 17 KB. It was not reduced.
+
 ## A gain that was not one
 
 The first build with link-time optimization ran in 7 s. It completed no exchange: the result store and
