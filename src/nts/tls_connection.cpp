@@ -9,10 +9,11 @@
 #include <algorithm>
 #include <ctime>
 
-#include "platform/tls/openssl_support.h"
-
 namespace curlew {
 namespace {
+
+template <typename Object, auto kFree>
+using OpenSslPointer = std::unique_ptr<Object, decltype([](Object* object) { kFree(object); })>;
 
 tl::unexpected<Error> make_tls_failure() {
   const char* const reason = ERR_reason_error_string(ERR_peek_last_error());
@@ -69,6 +70,21 @@ Result<> configure_context(const TlsClientSettings& settings, SSL_CTX* context) 
     return add_certificates(settings.trusted_certificates, SSL_CTX_get_cert_store(context));
   }
   return SSL_CTX_set_default_verify_paths(context) == 1 ? Result<>{} : make_tls_failure();
+}
+
+bool require_server_name(std::string_view server_name, SSL* connection) {
+  if (const auto address = parse_socket_address(server_name, 0)) {
+    const ByteView ip_bytes = address->get_ip_bytes();
+    return X509_VERIFY_PARAM_set1_ip(SSL_get0_param(connection), ip_bytes.data(),
+                                     ip_bytes.size()) == 1;
+  }
+  server_name.remove_suffix(server_name.ends_with('.') ? 1 : 0);
+  std::string name(server_name);
+  SSL_set_hostflags(connection, X509_CHECK_FLAG_NO_PARTIAL_WILDCARDS);
+  // An empty name would turn the check off.
+  return !name.empty() && SSL_set1_host(connection, name.c_str()) == 1 &&
+         SSL_ctrl(connection, SSL_CTRL_SET_TLSEXT_HOSTNAME, TLSEXT_NAMETYPE_host_name,
+                  name.data()) == 1;
 }
 
 /// Limits the result to the range of NTP timestamps, because certificates may end in the year 9999.

@@ -17,7 +17,7 @@ using std::chrono::steady_clock;
 
 /// For each thread. It covers the round trips within a data center.
 constexpr std::size_t kMaxActiveRequestCount = 64;
-/// OpenSSL's state, and its buffer while a record is incomplete.
+/// Of libcurl's and OpenSSL's buffers and state.
 constexpr std::size_t kConnectionMemorySize = std::size_t{72} << 10;
 
 /// With many sources, each gets fewer connections, which take memory and a handshake each.

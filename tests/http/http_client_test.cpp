@@ -17,29 +17,16 @@ void echo_request(const std::string& request, const ScriptedHttpServer::Sender& 
   send(format_response(200, request));
 }
 
-TEST(HttpClientTest, RepeatsARequestOnceIfTheServerClosesAReusedConnection) {
-  const ScriptedHttpServer server(echo_request, 1);
-  const ScriptedHttpServer closing_server(echo_request, 0);
+TEST(HttpClientTest, ReusesAConnectionToANamedServerAndReplacesAClosedOne) {
+  const ScriptedHttpServer server(echo_request, 2);
+  std::string url = server.get_url() + "a";
+  url.replace(url.find("127.0.0.1"), sizeof "127.0.0.1" - 1, "localhost");
   const auto client = HttpClient::create({}, 4, 4).value();
-  for (int round = 0; round < 3; ++round) {
-    EXPECT_THAT(client->run_requests({make_get_request(server.get_url() + "a")})[0].value().body,
-                testing::StartsWith("GET /a HTTP/1.1\r\nHost: 127.0.0.1:"));
+  for (int round = 0; round < 6; ++round) {
+    EXPECT_THAT(client->run_requests({make_get_request(url)})[0].value().body,
+                testing::StartsWith("GET /a HTTP/1.1\r\nHost: localhost:"));
   }
   EXPECT_EQ(server.get_connection_count(), 3);
-  EXPECT_THAT(client->run_requests({make_get_request(closing_server.get_url())})[0].error().message,
-              testing::HasSubstr("closed the connection"));
-  EXPECT_EQ(closing_server.get_connection_count(), 1);
-}
-
-TEST(HttpClientTest, ClosesTheLeastRecentlyUsedConnection) {
-  const std::array servers{ScriptedHttpServer(echo_request), ScriptedHttpServer(echo_request),
-                           ScriptedHttpServer(echo_request)};
-  const auto client = HttpClient::create({}, 1, 1).value();
-  for (const std::size_t index : {0, 1, 0, 2, 0, 1}) {
-    ASSERT_TRUE(client->run_requests({make_get_request(servers[index].get_url())})[0]);
-  }
-  EXPECT_EQ(servers[0].get_connection_count(), 1);
-  EXPECT_EQ(servers[1].get_connection_count(), 2);
 }
 
 TEST(HttpClientTest, CancellationEndsARangeAndLeavesItsReportedBytes) {

@@ -4,19 +4,11 @@
 
 namespace curlew {
 
-AddressCache::AddressCache(HostAndPort name, std::shared_ptr<CompletionQueue> completions)
-    : name_(std::move(name)), completions_(std::move(completions)) {
-  if (const auto address = parse_socket_address(name_.host, name_.port)) {
-    addresses_ = std::vector{*address};
-    is_numeric_ = true;
-  }
-}
-
 Result<std::vector<SocketAddress>> AddressCache::get_addresses(SteadyTime request_time,
                                                                SteadyTime now) {
   const bool has_addresses = addresses_ && !addresses_->empty();
   const auto max_age = has_addresses ? kMaxAge : std::chrono::seconds{0};
-  if (is_numeric_ || (finish_time_ && *finish_time_ + max_age >= request_time)) {
+  if (finish_time_ && *finish_time_ + max_age >= request_time) {
     return addresses_;
   }
   if (!is_resolving_) {
@@ -43,20 +35,20 @@ Result<> AddressCache::start_lookup(SteadyTime now) {
 void AddressCache::finish_lookup(Result<std::vector<SocketAddress>> result) {
   is_resolving_ = false;
   finish_time_ = std::chrono::steady_clock::now();
-  // The same addresses keep the order that record_outcome() has given them.
+  // The same addresses keep the order that record_failure() has given them.
   if (!addresses_ || addresses_->empty() ||
       (result && !std::ranges::is_permutation(*result, *addresses_))) {
     addresses_ = std::move(result);
   }
 }
 
-void AddressCache::record_outcome(const SocketAddress& address, bool has_failed) {
+void AddressCache::record_failure(const SocketAddress& address) {
   if (!addresses_) {
     return;
   }
   if (const auto position = std::ranges::find(*addresses_, address);
       position != addresses_->end()) {
-    std::ranges::rotate(*addresses_, position + (has_failed ? 1 : 0));
+    std::rotate(position, position + 1, addresses_->end());
   }
 }
 

@@ -11,13 +11,14 @@
 
 #include "common/result.h"
 #include "platform/http/http_url.h"
+#include "platform/http/tls_files.h"
 
 namespace curlew {
 
 struct HttpRequest {
   std::string url;  ///< http or https. Redirects are not followed.
   std::chrono::steady_clock::time_point deadline;
-  std::optional<std::string> form_body;  ///< URL-encoded. Makes it a POST, which may be repeated.
+  std::optional<std::string> form_body;  ///< URL-encoded. Makes the request a POST.
   bool accepts_compression = false;
   std::size_t max_body_size = 0;  ///< After decompression. A longer body is an error.
   /// If not empty, the request is for exactly these bytes from `range_offset`. They are valid if

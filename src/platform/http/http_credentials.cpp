@@ -1,7 +1,6 @@
 #include "platform/http/http_credentials.h"
 
 #include "common/text.h"
-#include "platform/http/tls_context.h"
 
 namespace curlew {
 
@@ -21,10 +20,6 @@ Result<std::string> read_password_file(const std::filesystem::path& path) {
     return make_input_error("{}: expected USER:PASSWORD", path.string());
   }
   return line;
-}
-
-Result<> check_tls_files(const HttpCredentials& credentials) {
-  return credentials.has_tls_file() ? TlsContext(credentials).load_files() : Result<>{};
 }
 
 }  // namespace curlew

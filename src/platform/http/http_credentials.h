@@ -16,10 +16,6 @@ struct HttpCredentials {
   std::string user_and_password;           ///< "USER:PASSWORD".
   std::string bearer_token;
 
-  [[nodiscard]] bool has_tls_file() const {
-    return !ca_path.empty() || !certificate_path.empty() || !key_path.empty();
-  }
-
   /// Returns whether requests have an Authorization header.
   [[nodiscard]] bool has_secret() const {
     return !user_and_password.empty() || !bearer_token.empty();
@@ -29,8 +25,5 @@ struct HttpCredentials {
 /// These return the only line of a file or a pipe, without the whitespace around it.
 [[nodiscard]] Result<std::string> read_secret_file(const std::filesystem::path& path);
 [[nodiscard]] Result<std::string> read_password_file(const std::filesystem::path& path);
-
-/// Loads the files as a connection does, so that an invalid one is an input error.
-[[nodiscard]] Result<> check_tls_files(const HttpCredentials& credentials);
 
 }  // namespace curlew
