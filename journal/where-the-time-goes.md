@@ -148,6 +148,11 @@ The hand-over explains 0.3 of that one point. The rest is probably the replies' 
 
 One store lost its power 270 s into the run. It was meant to return, but the same power loss had emptied a file of the start script. The other two had all 9,760 acknowledged batches, also after their own power loss.
 
+## The fifth question for a cluster
+
+A shard of 1,000 hosts now takes 2.1 of 8 cores on one machine, against 3.3. That is what a shard of 500 hosts took before (2.2), with which the fourth run was valid.
+Is the run of 40,000 valid on 40 machines of 8 cores, with shares within two points of `simulate`, and how many cores does it use?
+
 ## What stands in the way
 
 - **Wake-ups.** A daemon wakes about twice for each exchange, and each wake-up takes 80 to 100 us, with a flat profile of cold caches. Sending a reply and waking its daemon costs the emulator another 17 us.

@@ -2,6 +2,8 @@
 
 #include <poll.h>
 
+#include <algorithm>
+#include <deque>
 #include <utility>
 
 namespace curlew {
@@ -15,13 +17,16 @@ constexpr std::size_t kPtpMessageBatchSize = 8;
 /// Returns std::nullopt once the socket is empty. Skips the packets of an earlier boot.
 std::optional<TunnelPacket> receive_packet(TunnelSocket& socket) {
   while (const std::optional<ByteView> datagram = socket.receive_datagram()) {
-    if (const std::optional<TunnelPacket> packet = socket.accept_packet(*datagram)) {
+    if (const std::optional<TunnelPacket> packet = socket.decode_packet(*datagram)) {
       return packet;
     }
   }
   return std::nullopt;
 }
 
+/// With a read delay, a Sync can be in the socket before the response to a follow-up that it
+/// follows in the model. The client would then complete both requests of the pair, and poll less.
+/// So the packets behind the first response wait for the next read, which orders them by arrival.
 class PtpTunnel final : public ClientTransport {
  public:
   explicit PtpTunnel(TunnelSocket socket) : socket_(std::move(socket)) {}
@@ -34,26 +39,60 @@ class PtpTunnel final : public ClientTransport {
   }
   [[nodiscard]] bool carries_all_flows() const override { return true; }
   [[nodiscard]] bool receives_unsolicited_packets() const override { return true; }
-  void prepare_follow_up() override { socket_.prepare_follow_up(); }
+
+  void prepare_follow_up() override {
+    socket_.prepare_follow_up();
+    is_read_paused_ = has_successor_ && get_max_read_delay() > Duration::zero();
+  }
 
   bool send_request(ByteView bytes) override { return socket_.send_packet(bytes, 0); }
 
   std::optional<ReceivedReply> receive_reply() override {
-    const std::optional<TunnelPacket> packet = receive_packet(socket_);
-    if (!packet) {
+    if (!std::exchange(has_successor_, false)) {
+      enqueue_packets();
+    }
+    if (std::exchange(is_read_paused_, false) || packets_.empty()) {
       return std::nullopt;
     }
-    ReceivedReply reply{.bytes = packet->payload,
-                        .counter_receive = static_cast<std::uint64_t>(packet->header.wire_time),
-                        .has_successor = socket_.has_successor()};
-    if (packet->header.request_time != packet->header.wire_time) {
-      reply.counter_send = packet->header.request_time;
+    last_packet_ = std::move(packets_.front());
+    packets_.pop_front();
+    has_successor_ = !packets_.empty();
+    const TunnelHeader& header = last_packet_.header;
+    socket_.record_reply(header);
+    ReceivedReply reply{.bytes = last_packet_.payload,
+                        .counter_receive = static_cast<std::uint64_t>(header.wire_time),
+                        .has_successor = has_successor_};
+    if (header.request_time != header.wire_time) {
+      reply.counter_send = header.request_time;
     }
     return reply;
   }
 
  private:
+  struct QueuedPacket {
+    TunnelHeader header;
+    Bytes payload;
+  };
+
+  void enqueue_packets() {
+    while (const std::optional<TunnelPacket> packet = receive_packet(socket_)) {
+      const auto position = std::ranges::upper_bound(
+          packets_, packet->header.wire_time, {},
+          [](const QueuedPacket& queued) { return queued.header.wire_time; });
+      packets_.insert(position, {packet->header, {packet->payload.begin(), packet->payload.end()}});
+      if (!socket_.has_successor()) {
+        break;
+      }
+    }
+  }
+
   TunnelSocket socket_;
+  /// In the order of their modelled arrivals.
+  std::deque<QueuedPacket> packets_;
+  QueuedPacket last_packet_;
+  /// Of the last result of receive_reply().
+  bool has_successor_ = false;
+  bool is_read_paused_ = false;
 };
 
 class TunnelHardwareClock final : public HardwareClock {

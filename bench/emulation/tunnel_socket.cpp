@@ -51,15 +51,13 @@ std::optional<ByteView> TunnelSocket::receive_datagram() {
   return std::exchange(unread_datagrams_, unread_datagrams_.subspan(1)).front().bytes;
 }
 
-std::optional<TunnelPacket> TunnelSocket::accept_packet(ByteView datagram) {
-  const std::uint64_t now = read_counter_();
+std::optional<TunnelPacket> TunnelSocket::decode_packet(ByteView datagram) const {
   const std::optional<TunnelPacket> packet = decode_tunnel_packet(datagram);
   // A wire time in the future belongs to an earlier boot.
   if (!packet || packet->header.host_index != settings_.host_index ||
-      static_cast<std::uint64_t>(packet->header.wire_time) > now) {
+      static_cast<std::uint64_t>(packet->header.wire_time) > read_counter_()) {
     return std::nullopt;
   }
-  timer_.record_reply(static_cast<std::uint64_t>(packet->header.wire_time), now);
   return packet;
 }
 

@@ -39,7 +39,11 @@ class TunnelSocket {
   [[nodiscard]] bool has_successor() const { return !unread_datagrams_.empty() || is_batch_full_; }
 
   /// Returns std::nullopt unless `datagram` is a packet for this host and boot.
-  [[nodiscard]] std::optional<TunnelPacket> accept_packet(ByteView datagram);
+  [[nodiscard]] std::optional<TunnelPacket> decode_packet(ByteView datagram) const;
+  /// Call when the daemon gets the packet with `header`.
+  void record_reply(const TunnelHeader& header) {
+    timer_.record_reply(static_cast<std::uint64_t>(header.wire_time), read_counter_());
+  }
 
  private:
   TunnelSocket(UdpSocket socket, const TransportClocks& clocks, const TunnelSettings& settings,

@@ -33,12 +33,13 @@ class TunnelTransport final : public ClientTransport {
     if (!datagram) {
       return std::nullopt;
     }
-    const std::optional<TunnelPacket> packet = socket_.accept_packet(*datagram);
+    const std::optional<TunnelPacket> packet = socket_.decode_packet(*datagram);
     // Empty bytes count as malformed.
     if (!packet || !ports_.is_open(packet->header.source_port)) {
       return ReceivedReply{.counter_receive = socket_.read_counter(),
                            .has_successor = socket_.has_successor()};
     }
+    socket_.record_reply(packet->header);
     return ReceivedReply{.bytes = packet->payload,
                          .counter_receive = static_cast<std::uint64_t>(packet->header.wire_time),
                          .counter_send = packet->header.request_time,

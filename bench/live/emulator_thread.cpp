@@ -24,8 +24,8 @@ constexpr std::size_t kMinDelayedHostCount = 500;
 constexpr Duration kMinDelayedPollInterval = 6 * kLongTickInterval;
 constexpr Duration kMaxReadDelay = 200ms;
 
-/// A thread then needs under a tenth of a core, which it gets also on an overloaded machine.
-constexpr std::size_t kHostsPerEmulatorThread = 250;
+/// A thread then needs about 5% of a core, which it gets also on an overloaded machine.
+constexpr std::size_t kHostsPerEmulatorThread = 100;
 
 Duration select_tick_interval(const RunPlan& plan) {
   return select_read_delay(plan) > 0ns

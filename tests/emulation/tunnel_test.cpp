@@ -109,7 +109,7 @@ TEST_P(TunnelTimingTest, OnlyAFollowUpLeavesAtTheModelledArrivalOfTheReply) {
 
 TEST_P(TunnelTimingTest, ReadsEveryQueuedPacketAndReportsTheLargestLag) {
   constexpr std::int64_t kPacketCount = 21;
-  open_transport(std::chrono::milliseconds{200});
+  open_transport({});
   TunnelHeader header = send_request();
   for (header.wire_time = 1; header.wire_time <= kPacketCount; ++header.wire_time) {
     send_reply(header);
@@ -126,6 +126,25 @@ TEST_P(TunnelTimingTest, ReadsEveryQueuedPacketAndReportsTheLargestLag) {
   header = send_request();
   EXPECT_EQ(header.wire_time, 5);
   EXPECT_EQ(header.context, (std::array<std::int64_t, 2>{99, 4}));
+}
+
+class PtpTunnelTest : public TunnelTimingTest {};
+
+INSTANTIATE_TEST_SUITE_P(Protocols, PtpTunnelTest, testing::Values(SourceKind::kPtp));
+
+TEST_P(PtpTunnelTest, ResponseToAFollowUpPrecedesALaterSync) {
+  open_transport(std::chrono::milliseconds{200});
+  std::ignore = send_request();
+  send_reply({.wire_time = 10});
+  send_reply({.wire_time = 50});
+  now = 100;
+  EXPECT_EQ(wait_for_reply(*transport).counter_receive, 10U);
+  transport->prepare_follow_up();
+  EXPECT_FALSE(transport->receive_reply());
+  EXPECT_EQ(send_request().wire_time, 10);
+  send_reply({.wire_time = 20});
+  EXPECT_EQ(wait_for_reply(*transport).counter_receive, 20U);
+  EXPECT_EQ(wait_for_reply(*transport).counter_receive, 50U);
 }
 
 class TunnelHandlerTest : public testing::Test {
