@@ -253,11 +253,11 @@ class SegmentSelection {
 }  // namespace
 
 std::vector<OverlapMarker::SourceOrder> list_file_orders(std::span<const SliceSource> files) {
-  using BootId = decltype(stamp_format::FileHeader::boot_id);
-  std::map<std::tuple<std::uint32_t, BootId, std::string_view>, std::uint32_t> clocks;
+  using StoredBootId = decltype(stamp_format::FileHeader::boot_id);
+  std::map<std::tuple<std::uint32_t, StoredBootId, std::string_view>, std::uint32_t> clocks;
   std::vector<OverlapMarker::SourceOrder> orders;
   for (std::uint32_t index = 0; const SliceSource& file : files) {
-    const bool has_clock = file.clock_id != 0 && file.header.boot_id != BootId{};
+    const bool has_clock = file.clock_id != 0 && file.header.boot_id != StoredBootId{};
     const std::tuple key{file.clock_id, file.header.boot_id, file.header.get_host_name()};
     orders.push_back({.clock_index = has_clock ? clocks.emplace(key, index).first->second : index,
                       .has_ordered_overlaps = has_clock});
