@@ -29,14 +29,14 @@ void CallDeadline::record_answer(std::chrono::nanoseconds latency,
 
 bool CallDeadline::check_expired(SteadyTime now, ExtensionBudget& budget) {
   progress_time_ += std::min(std::exchange(new_work_, {}), now - progress_time_);
-  const auto median_allowance = kMaxLatencyRatio * median_latency_;
-  const auto free_allowance =
-      policy_.is_for_new_slice ? std::chrono::nanoseconds{0} : median_allowance;
-  if (now - progress_time_ - free_allowance < timeout_) {
-    return false;
+  auto overdue_time = now - progress_time_ - timeout_;
+  auto paid_allowance = policy_.max_extension;
+  if (const auto allowance = kMaxLatencyRatio * median_latency_; policy_.is_for_new_slice) {
+    paid_allowance += std::min<std::chrono::nanoseconds>(allowance, kMaxNewSliceAllowance);
+  } else {
+    overdue_time -= allowance;
   }
-  return now - progress_time_ - timeout_ - median_allowance >= policy_.max_extension ||
-         !budget.pay_for_wait(now);
+  return overdue_time.count() >= 0 && (overdue_time >= paid_allowance || !budget.pay_for_wait(now));
 }
 
 }  // namespace curlew

@@ -57,6 +57,8 @@ class CallDeadline {
  public:
   /// A source may take this many times as long as the median one, plus the timeout.
   static constexpr int kMaxLatencyRatio = 3;
+  /// Limits that product for a new slice, which is then under 10 s late with default timeouts.
+  static constexpr std::chrono::seconds kMaxNewSliceAllowance{7};
 
   /// The timeout is the time from `now` to `deadline`.
   CallDeadline(SteadyTime now, SteadyTime deadline, const WaitPolicy& policy)

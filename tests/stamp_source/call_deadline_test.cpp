@@ -78,7 +78,9 @@ TEST(CallDeadlineTest, SlowMajorityDelaysNewSlicesByTenSecondsAndThenByATenthOfT
   EXPECT_EQ(run_call({900ms, 2s, 3s}, {}, budget, now, true), 0U);
   const SteadyTime start_time = now;
   for (int call_count = 1; call_count <= 100; ++call_count) {
+    const SteadyTime call_time = now;
     ASSERT_GE(run_call(latencies, {}, budget, now, true), 4U);
+    ASSERT_LE(now - call_time, 8s);
     ASSERT_LE(now - start_time - call_count * kSourceTimeout, 10s + (now - start_time) / 10);
   }
 }

@@ -221,6 +221,30 @@ TEST(BusySourceTest, SpreadsARangeOverTheThreadsAndKeepsThePiecesBeforeAFailure)
   EXPECT_EQ(inspection_count, 1);
 }
 
+TEST(BusySourceTest, CallsDoNotTimeOutWhileTheirSourceSendsAnEarlierRange) {
+  static constexpr std::size_t kByteCount = 150;
+  // Each range takes three timeouts.
+  const ScriptedHttpServer server([](const std::string& /*request*/, const auto& send) {
+    send(fmt::format("HTTP/1.1 206 X\r\nContent-Length: {}\r\n\r\n", kByteCount));
+    for (std::size_t count = 0; count < kByteCount && send("x"); ++count) {
+      std::this_thread::sleep_for(std::chrono::milliseconds{20});
+    }
+  });
+  const auto sources = SourceSet::create(std::vector(4000, server.get_url()), {}).value();
+  const ListedRange range{{.name = "feed.stamps"}, 0, kByteCount};
+  const auto fetch_range = [&] {
+    // With this factor, each byte stops the timeout for half a second.
+    const WaitPolicy policy{.is_for_new_slice = true, .work_factor = 10'000'000};
+    EXPECT_TRUE(sources
+                    ->fetch_ranges(std::array{RangeRequest{0, &range}}, SIZE_MAX,
+                                   std::chrono::steady_clock::now() + std::chrono::seconds{1},
+                                   policy)
+                    .results[0]);
+  };
+  const std::jthread other_call(fetch_range);
+  fetch_range();
+}
+
 TEST(SourceLocationTest, RefusesUnsafeUrlsWithoutQuotingThem) {
   for (const std::string url : {"https://user:secret@host/", "ftp://secret/",
                                 "https://host/?secret", "https://secret:port/"}) {
