@@ -135,11 +135,16 @@ void BackgroundHosts::send_request(std::size_t index, ScenarioTime time, const F
                           .server_transmit = transmit_time,
                           .counter_receive = CounterTime{receive_time + queue.get_service_time()}};
   host.load_estimator.add_exchange(exchange, Rate{}, host.demand > 1);
-  host.pending_replies.push_back({.send_time = exchange.counter_send,
-                                  .receive_time = exchange.counter_receive,
-                                  .residence_time = residence_time,
-                                  .follows_loss = follows_loss,
-                                  .server_load = host.load_estimator.get_load()});
+  const std::optional<Duration> service_time = host.load_estimator.find_slow_service_time();
+  host.pending_replies.push_back(
+      {.send_time = exchange.counter_send,
+       .receive_time = exchange.counter_receive,
+       .residence_time = residence_time,
+       .follows_loss = follows_loss,
+       .server_load = host.load_estimator.get_load(),
+       .delay_match =
+           service_time ? host.delay_matcher.add_exchange(exchange, FlowId{}, Rate{}, *service_time)
+                        : std::nullopt});
 }
 
 double BackgroundHosts::draw_demand() {

@@ -41,6 +41,7 @@ class BackgroundHosts {
  private:
   struct Representative {
     ServerLoadEstimator load_estimator;
+    DelayMatcher delay_matcher;
     RequestLimiter limiter;
     RequestGate gate;
     ScenarioTime interval_start{};

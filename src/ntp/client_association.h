@@ -78,8 +78,9 @@ struct ReplyResult {
 /// does not allocate after construction, and is not thread-safe.
 class ClientAssociation {
  public:
-  /// A reply to any of this many latest requests is accepted, which covers a start-up burst.
-  static constexpr std::size_t kRequestWindowSize = 8;
+  /// A reply to any of this many latest requests is accepted. At one request a second, that covers
+  /// the first wait of any fleet that load shedding can fit into the server's capacity.
+  static constexpr std::size_t kRequestWindowSize = 32;
   /// Evidence of copies suspends the sender's transmit timestamps for this many requests.
   static constexpr std::uint64_t kDuplicationRequestCount = 1024;
 

@@ -19,8 +19,9 @@ class RequestLimiterTest : public testing::Test {
   /// Sends the next request as early as the limit and the demand permit.
   void add_reply(Duration round_trip, bool follows_loss = false) {
     now += round_to_duration(1e9 / std::min(get_rate(), demand));
-    limiter.record_reply({now, now + round_trip, residence_time, follows_loss, server_load}, demand,
-                         1s);
+    limiter.record_reply(
+        {now, now + round_trip, residence_time, follows_loss, server_load, delay_match}, demand,
+        1s);
   }
 
   void add_replies(int count, Duration round_trip) {
@@ -48,6 +49,7 @@ class RequestLimiterTest : public testing::Test {
   double demand = 1;
   ServerLoad server_load = ServerLoad::kBusy;
   Duration residence_time = 5us;
+  std::optional<DelayMatch> delay_match;
   std::mt19937 random_engine{1};
 };
 
@@ -123,8 +125,12 @@ TEST_F(RequestLimiterTest, PromptRepliesOfAnIdleServerRestoreOnlyTheRegularRate)
   }
   add_replies(2, 20ms);
   EXPECT_LT(get_rate(), 0.04);
-  add_replies(12, 100us);
+  for (int index = 0; index < 12 && get_rate() < 1; ++index) {
+    add_reply(100us);
+  }
   EXPECT_EQ(get_rate(), 1);
+  add_reply(100us);
+  EXPECT_LE(get_rate(), 1 + RequestLimiter::kRateIncrease);
 }
 
 TEST_F(RequestLimiterTest, HalvingIsEvidenceOfLoadForALimitedTime) {
@@ -265,17 +271,22 @@ TEST_P(ReportedWaitTest, RepeatedStallsLeaveTheRegularPolls) {
   }
 }
 
-TEST_P(ReportedWaitTest, OneGrowthShedsPollsOnlyWhileAFullBufferIsRemembered) {
+TEST_P(ReportedWaitTest, FullBufferKeepsTheRateLowUntilRequestsNoLongerWait) {
   for (int index = 0; index < 5; ++index) {
     add_waiting_reply(20ms, true);
   }
-  for (const auto& [reply_count, expected_rate] : {std::pair{100, 0.625}, std::pair{2000, 1.25}}) {
-    for (int index = 0; index < reply_count; ++index) {
-      add_waiting_reply(index % 2 * 400us);
-    }
-    add_waiting_reply(15ms);
-    EXPECT_EQ(get_rate(), expected_rate);
+  for (int index = 0; index < 2000; ++index) {
+    add_waiting_reply(index % 3 == 0 ? 100us : 0us);
+    ASSERT_LE(get_rate(), 0.65) << index;
   }
+  for (int index = 0; index < 300; ++index) {
+    add_waiting_reply(0us);
+  }
+  EXPECT_EQ(get_rate(), 1.25);
+  // From then on, one long wait is jitter again.
+  add_waiting_reply(400us);
+  add_waiting_reply(15ms);
+  EXPECT_EQ(get_rate(), 1.25);
 }
 
 TEST_P(ReportedWaitTest, GrowingQueueShedsRegularPolls) {
@@ -285,15 +296,100 @@ TEST_P(ReportedWaitTest, GrowingQueueShedsRegularPolls) {
   EXPECT_LT(get_rate(), 0.2);
 }
 
-TEST_F(RequestLimiterTest, ClientOfASlowServerReactsLateAndHoldsItsRate) {
-  residence_time = 50us;
-  add_replies(10, 100us);
-  add_replies(3, 50ms);
+TEST_F(RequestLimiterTest, SlowServerWithRandomLossIsNoFullBuffer) {
+  residence_time = 2ms;
+  for (int index = 0; index < 1000; ++index) {
+    add_reply(2100us, index % 20 == 10);
+    ASSERT_GE(get_rate(), 1) << index;
+  }
+}
+
+TEST_F(RequestLimiterTest, BufferThatIsFullFromTheStartShedsRegularPolls) {
+  residence_time = 20ms;
+  for (int index = 0; index < 4; ++index) {
+    add_reply(20100us, true);
+  }
+  EXPECT_LT(get_rate(), 0.2);
+}
+
+/// A server with a service time of 50 us on a path without jitter.
+class SlowServerTest : public RequestLimiterTest {
+ protected:
+  void SetUp() override {
+    residence_time = 50us;
+    add_matched_replies(10, false);
+  }
+
+  void add_matched_replies(int count, bool is_forward_matched) {
+    delay_match = {is_forward_matched, true, 4};
+    add_replies(count, 100us);
+  }
+
+  void add_overload() {
+    delay_match.reset();
+    add_reply(50ms);
+  }
+};
+
+TEST_F(SlowServerTest, ForwardJitterShedsNothingWithoutAnOverload) {
+  add_matched_replies(1000, false);
   EXPECT_EQ(get_rate(), 1.25);
-  add_replies(150, 100us);
-  EXPECT_EQ(get_rate(), 0.625);
-  add_replies(30, 100us);
+}
+
+TEST_F(SlowServerTest, DetourAfterRequestsWithoutWaitsCostsOneHalving) {
+  add_matched_replies(30, true);
+  add_overload();
+  add_matched_replies(15, false);
   EXPECT_EQ(get_rate(), 1.25);
+}
+
+TEST_F(SlowServerTest, RateStaysLowAfterAnOverloadWhileRequestsWait) {
+  add_overload();
+  ASSERT_EQ(get_rate(), 0.625);
+  for (int index = 0; index < 2000; ++index) {
+    add_matched_replies(1, index % 3 == 0);
+    ASSERT_LE(get_rate(), 0.65);
+    ASSERT_GE(get_rate(), 0.3125);
+  }
+  EXPECT_LT(get_rate(), 0.35);
+}
+
+TEST_F(SlowServerTest, EmptyQueueRestoresTheRateAndEndsTheControl) {
+  add_overload();
+  add_matched_replies(35, true);
+  EXPECT_EQ(get_rate(), 1.25);
+  add_matched_replies(100, false);
+  EXPECT_EQ(get_rate(), 1.25);
+}
+
+TEST_F(SlowServerTest, QueueThatSheddingDoesNotShortenEndsTheControl) {
+  add_overload();
+  for (int index = 0; index < 80; ++index) {
+    add_matched_replies(1, false);
+    ASSERT_GE(get_rate(), 0.3125);
+  }
+  EXPECT_EQ(get_rate(), 1.25);
+}
+
+TEST_F(SlowServerTest, ForwardJitterShedsNothingFromAServerThatWasMeasuredIdle) {
+  server_load = ServerLoad::kIdle;
+  add_overload();
+  add_matched_replies(8, false);
+  EXPECT_EQ(get_rate(), 1.25);
+}
+
+TEST_F(SlowServerTest, RandomMatchesKeepTheInvariant) {
+  for (int index = 0; index < 100'000; ++index) {
+    if (index % 500 == 0) {
+      add_overload();
+    }
+    const double old_rate = get_rate();
+    delay_match = {random_engine() % 3 == 0, random_engine() % 2 == 0,
+                   std::uniform_real_distribution<>(0, 4)(random_engine)};
+    add_reply(100us);
+    ASSERT_LE(get_rate(), old_rate * (1 + RequestLimiter::kRateIncrease));
+    ASSERT_GE(get_rate(), std::max(old_rate * (1 - UtilizationController::kGain), 1 / 32.0));
+  }
 }
 
 TEST_F(RequestLimiterTest, UnusedLimitDecays) {

@@ -140,6 +140,8 @@ TEST(ServerQueueTest, BackgroundLoadMatchesWholeFleet) {
         "{at = '0s', kind = 'poll_lockstep', window = '50ms', sites = ['a']}"}) {
     Scenario fleet = scale_scenario(make_test_scenario(events), 400);
     fleet.servers[0].service_time = 500us;
+    // The whole fleet polls at a fixed rate here. Background hosts do so if waits cost no accuracy.
+    fleet.servers[0].receive_timestamp = ReceiveTimestamp::kArrival;
     const double expected = measure_queue_wait_us(fleet, 400, 10min);
     EXPECT_GT(expected, 50);
     EXPECT_NEAR(measure_queue_wait_us(scale_scenario(fleet, 8), 8, 30min), expected, 0.1 * expected)

@@ -95,6 +95,67 @@ TEST(LoadSheddingTest, BackgroundHostsShedAsAWholeFleetDoes) {
               fleet_score.requests_per_path_second.value(), 0.08);
 }
 
+TEST(LoadSheddingTest, WholeOverloadedFleetKeepsNarrowBoundsAsItsSampleDoes) {
+  sim::Scenario fleet = remove_background_hosts(load_scale_scenario("overload-40000-50us", 800));
+  fleet.duration = 12min;
+  fleet.warmup = 8min;
+  const Score fleet_score = score_simulation(fleet);
+  EXPECT_GE(fleet_score.worst_host_within_target.value(), 0.999);
+  EXPECT_GT(fleet_score.fleet.bound_within_target.value(), 0.85);
+  EXPECT_NEAR(score_simulation(sim::scale_scenario(fleet, 40)).fleet.bound_within_target.value(),
+              fleet_score.fleet.bound_within_target.value(), 0.05);
+}
+
+TEST(LoadSheddingTest, HostsThatRestartOneByOneReturnToTheirShare) {
+  sim::Scenario fleet = remove_background_hosts(load_scale_scenario("overload-40000-50us", 400));
+  fleet.duration = 20min;
+  fleet.warmup = 16min;
+  for (std::size_t index = 0; index < 20; ++index) {
+    fleet.events.push_back(
+        make_test_scenario("{at = '1s', duration = '2s', kind = 'restart', mode = 'crash'}")
+            .events[0]);
+    fleet.events.back().at = 2min + 20s * index;
+    fleet.events.back().hosts = sim::HostRange{20 * index, 20 * index + 19};
+  }
+  const Score score = score_simulation(fleet);
+  EXPECT_GE(score.fleet.within_target.value(), 0.999);
+  EXPECT_GT(score.fleet.bound_within_target.value(), 0.75);
+}
+
+TEST(LoadSheddingTest, SlowServersStayBelowSaturationForAnHour) {
+  sim::Scenario scenario = load_scale_scenario("overload-40000-50us");
+  scenario.duration = 1h;
+  const Score score = score_simulation(scenario);
+  EXPECT_GT(score.fleet.bound_within_target.value(), 0.95);
+  EXPECT_LT(get_max_wait_ms(score), 5);
+}
+
+TEST(LoadSheddingTest, FleetThatStartsAtSixteenTimesTheCapacityRecovers) {
+  sim::Scenario fleet = remove_background_hosts(load_scale_scenario("overload-40000-50us", 2000));
+  for (sim::Server& server : fleet.servers) {
+    server.service_time *= 8;
+  }
+  fleet.warmup = 12min;
+  fleet.duration = 13min;
+  const Score score = score_simulation(fleet);
+  // A request that waits for one of these 8 ms servers is useless, and one in 80 s does not wait.
+  EXPECT_GT(score.fleet.availability, 0.8);
+  EXPECT_EQ(score.fleet.coverage, 1);
+  EXPECT_LT(get_max_wait_ms(score), 500);
+
+  sim::Scenario sample = load_scale_scenario("overload-40000-50us");
+  for (sim::Site& site : sample.sites) {
+    site.background_host_count *= 8;
+  }
+  EXPECT_GT(score_simulation(sample).fleet.availability, 0.99);
+}
+
+TEST(LoadSheddingTest, FullBuffersDrainAndLeaveEachHostItsShare) {
+  const Score score = score_simulation(load_scale_scenario("overload-1000000-arrival"));
+  EXPECT_GT(score.fleet.bound_within_target.value(), 0.93);
+  EXPECT_LT(get_max_wait_ms(score), 5);
+}
+
 TEST(LoadSheddingTest, ScoreIsTheSameAtAnyThreadCount) {
   sim::Scenario scenario = load_scale_scenario("overload-1000000-arrival", 40);
   scenario.duration = 40s;

@@ -85,8 +85,12 @@ bool PathPoller::record_reply(std::uint64_t request_index, std::optional<Counter
                          .receive_time = receive_time,
                          .residence_time = residence_time_,
                          .follows_loss = request_index > last_answered_index_ + 1,
-                         .server_load = load_estimator_.get_load()},
+                         .server_load = load_estimator_.get_load(),
+                         .delay_match = delay_match_},
                         rate_controller_.get_request_count(), poll_interval);
+  if (delay_match_) {
+    delay_match_ = DelayMatch{};
+  }
   last_answered_index_ = std::max(last_answered_index_, request_index);
   if (request_index != last_request_index_) {
     return false;
@@ -112,9 +116,13 @@ void PathPoller::add_exchange(std::uint64_t request_index, const Exchange& excha
   }
   if (request->kind != RequestKind::kFollowUp) {
     load_estimator_.record_bound(std::ranges::max(sample.bound_distances_us));
-    load_estimator_.add_exchange(exchange, estimate ? estimate->rate : Rate{},
-                                 rate_controller_.get_request_count() > 1);
+    const Rate rate = estimate ? estimate->rate : Rate{};
+    load_estimator_.add_exchange(exchange, rate, rate_controller_.get_request_count() > 1);
     rate_controller_.set_server_capacity(load_estimator_.get_max_poll_count());
+    const std::optional<Duration> service_time = load_estimator_.find_slow_service_time();
+    delay_match_ =
+        service_time ? delay_matcher_.add_exchange(exchange, request->flow_id, rate, *service_time)
+                     : std::nullopt;
   }
   residence_time_ = exchange.server_transmit - exchange.server_receive;
   auto queue_delays_us = flow_selector_.add_sample(request->flow_id, sample);

@@ -81,6 +81,7 @@ class PathPoller {
   PollRateController rate_controller_;
   FlowSelector flow_selector_;
   ServerLoadEstimator load_estimator_;
+  DelayMatcher delay_matcher_;
   RequestLimiter limiter_;
   PairPolicy pair_policy_;
   std::array<Request, ClientAssociation::kRequestWindowSize> requests_;
@@ -91,6 +92,8 @@ class PathPoller {
   std::uint64_t last_answered_index_ = 0;
   /// Of the last exchange.
   Duration residence_time_{};
+  /// For the next reply. Each match counts once.
+  std::optional<DelayMatch> delay_match_;
   /// For the current poll interval.
   int allowance_ = 1;
   bool is_pair_due_ = false;

@@ -37,31 +37,26 @@ constexpr double kMaxRouteDelayS = 0.5;
 /// A shorter residence time is no queue: the server may have had to wake up.
 constexpr int kMinReportedQueueLength = 32;
 constexpr Duration kMinReportedWait = 250us;
-/// A host that starts while the buffer is full never sees the service time itself.
+/// A host that starts while the buffer is full never sees the service time itself. A longer one is
+/// taken for a wait while the share of losses exceeds the minimum, as after two in five requests.
 constexpr Duration kMaxServiceTime = 1ms;
+constexpr double kMinFullBufferLossShare = 0.19;
+constexpr double kLossShareWeight = 1.0 / 8;
 /// A full buffer gives this many waits in a row that differ by at most this fraction.
 constexpr int kStandingWaitCount = 4;
 constexpr int kSteadyWaitDivisor = 16;
-/// How long a reported wait and a full buffer count. Clients that shed load keep the buffer from
-/// filling again, so they must remember that it did.
+/// How long a reported wait counts.
 constexpr Duration kServerMemory = 30min;
 /// A reported queue counts as full for this many replies after a loss. The clients of a full buffer
 /// then shed more than the excess, so that it drains.
 constexpr int kLossMemoryReplyCount = 4;
 
-/// Clients that react at once remove only the excess load, and leave the server nearly saturated.
-/// Each request then waits for several service times, which is harmless up to this one. The clients
-/// of a slower server wait until all of them have seen its queue, and then keep half the rate for
-/// kHoldFactor times as long.
-constexpr Duration kNegligibleServiceTime = 5us;
-constexpr int kReactionDelayFactor = 200'000;
-constexpr Duration kMaxReactionDelay = 4s;
-constexpr int kMaxReactionIntervalCount = 4;
-constexpr int kHoldFactor = 64;
-/// That wait lets the queue grow far beyond the threshold. Jitter that just passes it starts no
-/// hold.
-constexpr double kMinHoldGrowth = 3;
-constexpr double kMinHoldDelayS = 10e-3;
+/// At the load that UtilizationController keeps, waits of this many service times are no overload.
+constexpr double kMaxControlledQueueLength = 8;
+/// A reported wait costs no accuracy, so its target only keeps the buffer from filling: a load of
+/// 0.75 to 0.9. A request matches if it waited for at most this many service times.
+constexpr int kMaxMatchedQueueLength = 4;
+constexpr double kReportedRelativeServiceTime = 1.5;
 
 /// The four short rounds of a burst. A fleet that starts at once is then answered, if the server
 /// has the capacity for its regular polls, and the fifth round finds no queue.
@@ -115,79 +110,83 @@ void RequestLimiter::update_rate(const ReplyTiming& reply, double demand, Durati
   const double delay_s = to_seconds(reply.receive_time - reply.send_time);
   const Duration gap = reply.send_time - std::exchange(last_send_time_, reply.send_time);
   const double gap_s = reply_count_ == 0 ? 0 : std::abs(to_seconds(gap));
+  loss_share_ += kLossShareWeight * ((reply.follows_loss ? 1 : 0) - loss_share_);
   const bool is_queue_reported = detect_reported_queue(reply.residence_time);
   lossy_reply_count_ =
       reply.follows_loss ? kLossMemoryReplyCount : std::max(lossy_reply_count_ - 1, 0);
   if (gap < Duration::zero() && -gap > kMaxRequestInterval) [[unlikely]] {
     // The counter has jumped backward.
-    halving_time_.reset();
-    last_halving_time_ = saturation_end_time_ = jitter_end_time_ = hold_end_time_ =
-        pause_end_time_ = CounterTime::min();
+    last_halving_time_ = jitter_end_time_ = pause_end_time_ = CounterTime::min();
   }
   const bool has_load_evidence =
       overloaded_reply_count_ > 0 || reply.server_load == ServerLoad::kBusy;
-  const bool has_dropped = is_queue_reported && lossy_reply_count_ > 0;
-  const bool may_be_jitter = detect_jitter(reply, has_dropped);
-  // Otherwise a queue that the server reports is its load, and its buffer may be short.
-  const double growth = measure_delay_growth(delay_s, gap_s) /
-                        (is_queue_reported && !may_be_jitter
-                             ? kMinGrowthThresholdS
-                             : compute_growth_threshold_s(
-                                   gap_s, has_load_evidence && !may_be_jitter, reply.server_load));
-  const bool has_grown_before = std::exchange(has_grown_, growth > 1);
-  const bool is_overloaded =
-      may_be_jitter ? has_grown_ && has_grown_before : has_grown_ || has_dropped;
-  // A request from before the last halving shows the load that caused it.
-  if (is_overloaded && reply.send_time >= last_halving_time_) [[unlikely]] {
-    halving_time_ = halving_time_.value_or(reply.send_time + get_reaction_delay(poll_interval));
-    is_hold_due_ |= growth > kMinHoldGrowth && delay_s > kMinHoldDelayS;
+  if (reply.delay_match) [[unlikely]] {
+    utilization_controller_.record_match(limit_.rate, *reply.delay_match);
   }
-  if (halving_time_) [[unlikely]] {
-    // The halving takes effect with the next request.
-    if (to_seconds(*halving_time_ - reply.receive_time) * std::min(limit_.rate, demand) <=
-        to_seconds(poll_interval)) {
-      halve_rate(reply, poll_interval);
-    }
+  const bool may_be_jitter = detect_jitter(reply);
+  const std::optional<DelayMatch> match = find_control_input(reply);
+  const double stable_wait_s = match ? kMaxControlledQueueLength * to_seconds(service_time_) : 0;
+  const double threshold_s =
+      compute_growth_threshold_s(gap_s, has_load_evidence && !may_be_jitter, reply.server_load);
+  const bool has_grown_before =
+      std::exchange(has_grown_, measure_delay_growth(delay_s, gap_s) > stable_wait_s + threshold_s);
+  const bool is_queue_growing = has_grown_ && (has_grown_before || !may_be_jitter);
+  const bool is_buffer_full = is_queue_reported && lossy_reply_count_ > 0 &&
+                              (steady_wait_count_ == kStandingWaitCount || !may_be_jitter);
+  // A request from before the last halving shows the load that caused it.
+  if ((is_queue_growing || is_buffer_full) && reply.send_time >= last_halving_time_) [[unlikely]] {
+    halve_rate(reply, poll_interval, is_buffer_full);
     return;
   }
   if (delay_s < kMaxPromptDelayS) {
     pause_end_time_ = CounterTime::min();
   }
   const double interval_share = select_min(gap_s / to_seconds(poll_interval), 1.0);
+  const double step_weight = select_max(interval_share, kMinIncreaseShare);
   const double old_rate = limit_.rate;
-  limit_.rate = select_max(kHeadroom * demand, old_rate * (1 - kIdleDecay * interval_share));
-  if (old_rate < 1 && reply.server_load == ServerLoad::kIdle && delay_s < kMaxPromptDelayS &&
-      !is_queue_reported) [[unlikely]] {
+  const double max_rate =
+      select_max(kHeadroom * demand, old_rate * (1 - kIdleDecay * interval_share));
+  limit_.rate = max_rate;
+  if (match) [[unlikely]] {
+    limit_.rate =
+        std::min(max_rate, utilization_controller_.update_rate(old_rate, *match, step_weight));
+  } else if (old_rate < 1 && reply.server_load == ServerLoad::kIdle && delay_s < kMaxPromptDelayS &&
+             !is_queue_reported) [[unlikely]] {
     limit_.rate = std::min(old_rate * (1 + kIdleRateIncrease), 1.0);
-  } else if (reply.receive_time < hold_end_time_) [[unlikely]] {
-    limit_.rate = std::min(limit_.rate, old_rate);
   } else if (has_load_evidence) {
     overloaded_reply_count_ = std::max(overloaded_reply_count_ - 1, 0);
     const double increase = old_rate < kHeadroom ? kRateIncrease : kExtraRateIncrease;
-    limit_.rate = select_min(
-        limit_.rate, old_rate * (1 + increase * select_max(interval_share, kMinIncreaseShare)));
+    limit_.rate = select_min(limit_.rate, old_rate * (1 + increase * step_weight));
+  }
+  if (limit_.rate == max_rate) {
+    utilization_controller_.deactivate();
   }
 }
 
-bool RequestLimiter::detect_jitter(const ReplyTiming& reply, bool has_dropped) {
-  if (has_dropped && steady_wait_count_ == kStandingWaitCount) [[unlikely]] {
-    saturation_end_time_ = reply.receive_time + kServerMemory;
+std::optional<DelayMatch> RequestLimiter::find_control_input(const ReplyTiming& reply) const {
+  if (!utilization_controller_.is_active()) [[likely]] {
+    return std::nullopt;
   }
+  if (is_wait_reported_) {
+    return DelayMatch{.is_forward_matched = reply.residence_time - service_time_ <=
+                                            kMaxMatchedQueueLength * service_time_,
+                      .is_reverse_matched = true,
+                      .relative_service_time = kReportedRelativeServiceTime};
+  }
+  return reply.server_load == ServerLoad::kIdle ? std::nullopt : reply.delay_match;
+}
+
+bool RequestLimiter::detect_jitter(const ReplyTiming& reply) {
   if (reply.residence_time > service_time_ + kMinReportedWait) [[unlikely]] {
     jitter_end_time_ = reply.receive_time + kServerMemory;
   }
   // An interleaved reply reports the previous request's wait, so this goes by the server, not by
   // the reply.
-  return reply.receive_time < jitter_end_time_ && reply.receive_time >= saturation_end_time_;
+  return reply.receive_time < jitter_end_time_;
 }
 
-Duration RequestLimiter::get_reaction_delay(Duration poll_interval) const {
-  return std::clamp(kReactionDelayFactor * (service_time_ - kNegligibleServiceTime), Duration{},
-                    std::min(kMaxReactionDelay, kMaxReactionIntervalCount * poll_interval));
-}
-
-void RequestLimiter::halve_rate(const ReplyTiming& reply, Duration poll_interval) {
-  halving_time_.reset();
+void RequestLimiter::halve_rate(const ReplyTiming& reply, Duration poll_interval,
+                                bool is_buffer_full) {
   overloaded_reply_count_ = kOverloadMemoryReplyCount;
   double& rate = limit_.rate;
   // No request comes earlier than at the old rate, so the next one cannot lengthen the queue.
@@ -202,8 +201,11 @@ void RequestLimiter::halve_rate(const ReplyTiming& reply, Duration poll_interval
       reply.receive_time,
       reply.send_time +
           round_to_duration(kMinGapShare * to_nanoseconds(poll_interval) / std::max(rate, 1.0)));
-  if (std::exchange(is_hold_due_, false)) {
-    hold_end_time_ = reply.receive_time + kHoldFactor * get_reaction_delay(poll_interval);
+  const bool is_active = utilization_controller_.is_active();
+  is_wait_reported_ = is_buffer_full || (is_wait_reported_ && is_active);
+  if (is_active || is_buffer_full ||
+      (rate < 1 && !utilization_controller_.is_load_below_target())) {
+    utilization_controller_.activate(rate, std::min(min_rate, 1.0));
   }
 }
 
@@ -234,8 +236,12 @@ bool RequestLimiter::detect_reported_queue(Duration residence_time) {
   steady_wait_count_ = abs(change) <= residence_time / kSteadyWaitDivisor
                            ? std::min(steady_wait_count_ + 1, kStandingWaitCount)
                            : 1;
+  const Duration max_residence_time =
+      std::max(kMinReportedQueueLength * service_time_, kMinReportedWait);
+  const bool may_be_full =
+      loss_share_ > kMinFullBufferLossShare || service_time_ <= kMaxServiceTime;
   return residence_time >
-         std::clamp(kMinReportedQueueLength * service_time_, kMinReportedWait, kMaxServiceTime);
+         (may_be_full ? std::min(max_residence_time, kMaxServiceTime) : max_residence_time);
 }
 
 }  // namespace curlew

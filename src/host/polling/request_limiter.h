@@ -6,6 +6,7 @@
 
 #include "host/polling/request_gate.h"
 #include "host/polling/server_load.h"
+#include "host/polling/utilization_controller.h"
 
 namespace curlew {
 
@@ -19,13 +20,17 @@ struct ReplyTiming {
   /// Whether the request before it got no reply.
   bool follows_loss = false;
   ServerLoad server_load = ServerLoad::kUnknown;
+  /// Empty unless the forward delay can show the server's load.
+  std::optional<DelayMatch> delay_match;
 };
 
 /// Keeps the clients of one server below its capacity. See journal/load-shedding.md.
 ///
 /// Invariant: the rate halves after a reply that shows more requests than the server can answer,
 /// and rises by at most kRateIncrease for each reply while there is evidence of load. Without
-/// evidence it stays above the demand.
+/// evidence it stays above the demand. Halvings alone would leave the server nearly saturated. So
+/// if its replies show its load, a halving activates a UtilizationController, which sets the rate
+/// until that is back above the demand.
 ///
 /// An overload shows as a round trip clearly above each of the last nine, as an unlimited queue
 /// gives, or as a queue that the server reports after a lost request, as a full buffer gives. So a
@@ -36,14 +41,15 @@ struct ReplyTiming {
 ///
 /// A wait that the server reports costs no accuracy, and its jitter and stalls do not grow twice in
 /// a row. So a server that has recently reported one needs two growths in a row, at the threshold
-/// without evidence, unless a loss behind a standing wait has recently shown its buffer full.
+/// without evidence, or a loss behind a standing wait.
 class RequestLimiter {
  public:
   static constexpr double kRateIncrease = 0.05;
   static constexpr double kIdleRateIncrease = 0.5;
   /// The rate rises to this multiple of the demand, and returns to it.
   static constexpr double kHeadroom = 1.25;
-  /// A halving is evidence of load for this many replies after its hold.
+  /// A halving is evidence of load for this many replies that UtilizationController
+  /// does not handle.
   static constexpr int kOverloadMemoryReplyCount = 256;
 
   [[nodiscard]] const RequestLimit& get_limit() const { return limit_; }
@@ -63,17 +69,18 @@ class RequestLimiter {
   /// Updates the recent round trips, and returns their growth in seconds.
   /// `gap_s` is the time since the previous answered request.
   [[nodiscard]] double measure_delay_growth(double delay_s, double gap_s);
-  /// Returns whether one growth may be the server's jitter. `has_dropped` says that `reply` reports
-  /// a queue soon after a loss.
-  [[nodiscard]] bool detect_jitter(const ReplyTiming& reply, bool has_dropped);
-  [[nodiscard]] Duration get_reaction_delay(Duration poll_interval) const;
+  /// Returns whether one growth, or one loss behind a wait, may be the server's jitter.
+  [[nodiscard]] bool detect_jitter(const ReplyTiming& reply);
+  /// Returns std::nullopt unless `utilization_controller_` sets the rate after `reply`.
+  [[nodiscard]] std::optional<DelayMatch> find_control_input(const ReplyTiming& reply) const;
   void update_rate(const ReplyTiming& reply, double demand, Duration poll_interval);
   void update_resume_time();
-  void halve_rate(const ReplyTiming& reply, Duration poll_interval);
+  void halve_rate(const ReplyTiming& reply, Duration poll_interval, bool is_buffer_full);
   /// Updates the statistics of the residence time.
   [[nodiscard]] bool detect_reported_queue(Duration residence_time);
 
   RequestLimit limit_;
+  UtilizationController utilization_controller_;
   /// Of the last request, and of the last answered one.
   CounterTime last_request_time_;
   CounterTime last_send_time_;
@@ -85,26 +92,23 @@ class RequestLimiter {
   std::size_t reply_count_ = 0;
   /// Whether the last round trip grew by more than the threshold.
   bool has_grown_ = false;
+  /// Whether a full buffer activated `utilization_controller_`, which then uses residence times.
+  bool is_wait_reported_ = false;
   /// The number of further replies for which the last loss counts.
   int lossy_reply_count_ = 0;
+  /// Moving average of the share of replies that follow a loss.
+  double loss_share_ = 0;
   /// The number of further replies for which the last halving counts.
   int overloaded_reply_count_ = 0;
   /// When the last halving took effect.
   CounterTime last_halving_time_ = CounterTime::min();
-  /// When the pending halving is due.
-  std::optional<CounterTime> halving_time_;
-  /// Whether a hold follows it, during which the rate does not rise.
-  bool is_hold_due_ = false;
-  CounterTime hold_end_time_ = CounterTime::min();
   /// The lowest positive residence time.
   Duration service_time_ = std::chrono::seconds{1};
   Duration last_residence_time_{};
   /// The number of nearly equal residence times up to the last one.
   int steady_wait_count_ = 0;
-  /// Until then, the server counts as one that reports waits, and as one whose buffer has been
-  /// full.
+  /// Until then, the server counts as one that reports waits.
   CounterTime jitter_end_time_ = CounterTime::min();
-  CounterTime saturation_end_time_ = CounterTime::min();
 };
 
 }  // namespace curlew

@@ -69,16 +69,9 @@ void ServerLoadEstimator::add_exchange(const Exchange& exchange, Rate rate, bool
   const bool has_woken = residence_ns > kServiceTimesPerWakeup * service_time_ns_;
   wakeup_share_ += kShareWeight * ((has_woken ? 1 : 0) - wakeup_share_);
 
-  const auto get_change_ns = [rate](Duration server_interval, Duration counter_interval) {
-    return std::abs(to_nanoseconds(server_interval) * (1 + 1e-9 * rate.ppb) -
-                    to_nanoseconds(counter_interval));
-  };
-  const double forward_change_ns = get_change_ns(exchange.server_receive - previous_.server_receive,
-                                                 exchange.counter_send - previous_.counter_send);
-  const double reverse_change_ns =
-      get_change_ns(exchange.server_transmit - previous_.server_transmit,
-                    exchange.counter_receive - previous_.counter_receive);
-  previous_ = exchange;
+  const auto [forward_change_ns, reverse_change_ns] =
+      compute_delay_change(previous_, exchange, rate);
+  previous_ = ExchangeTimes(exchange);
 
   // The selection uses only earlier exchanges, so it does not bias the counts.
   const double max_late_share =
@@ -108,9 +101,17 @@ void ServerLoadEstimator::record_bound(double bound_us) {
 }
 
 int ServerLoadEstimator::get_max_poll_count() const {
-  return service_time_ns_ <= kFastServiceTimeNs || wakeup_share_ >= kMinIdleWakeupShare
-             ? to_poll_count(0)
-             : max_poll_count_;
+  return is_slow_and_steady() ? max_poll_count_ : to_poll_count(0);
+}
+
+std::optional<Duration> ServerLoadEstimator::find_slow_service_time() const {
+  return is_slow_and_steady() && std::isfinite(service_time_ns_)
+             ? std::optional{round_to_duration(service_time_ns_)}
+             : std::nullopt;
+}
+
+bool ServerLoadEstimator::is_slow_and_steady() const {
+  return service_time_ns_ > kFastServiceTimeNs && wakeup_share_ < kMinIdleWakeupShare;
 }
 
 bool ServerLoadEstimator::is_load_suspected() const {

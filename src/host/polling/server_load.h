@@ -2,8 +2,9 @@
 
 #include <cstdint>
 #include <limits>
+#include <optional>
 
-#include "estimator/exchange.h"
+#include "host/polling/delay_change.h"
 
 namespace curlew {
 
@@ -37,13 +38,18 @@ class ServerLoadEstimator {
     return is_measured_ ? ServerLoad::kIdle : ServerLoad::kUnknown;
   }
 
+  /// Returns the service time if the server's queue can widen a bound: the server is slow, and its
+  /// steady residence times show that it does not report its waits.
+  [[nodiscard]] std::optional<Duration> find_slow_service_time() const;
+
  private:
+  [[nodiscard]] bool is_slow_and_steady() const;
   [[nodiscard]] bool is_load_suspected() const;
   void update_late_share(double round_trip_ns);
   void update_measured_limit();
   void update_assumed_limit();
 
-  Exchange previous_;
+  ExchangeTimes previous_;
   /// The lowest so far.
   double service_time_ns_ = std::numeric_limits<double>::infinity();
   double lowest_round_trip_ns_ = std::numeric_limits<double>::infinity();
