@@ -15,6 +15,8 @@ second. They are from a virtual Zen 4 machine whose 32 cores had a load of 40 to
 
 ## One kernel
 
+This describes 0.6.0. A slice now shares the readers, and has [its own sort, marking and encoder](merge-segments.md), which replace step 8.
+
 A slice is the batch merge's `StampMerger` on readers of byte ranges, so equality holds by construction, and disorder, spilling
 and marking exist once. A revision interleaves the earlier slices with the merge of the late blocks, and marks the result again.
 It first moves each earlier event that a late one of its file overtakes back in front of those blocks. Each file's extreme

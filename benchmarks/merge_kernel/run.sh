@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Usage: run.sh [CURLEWCTL_OF_0.5.0]
-# Times the merge of one slice on one thread for several workloads, and the batch merge of 4,000
+# Times the merge of one slice for several workloads, and the batch merge of 4,000
 # uneven sources, alternately with the given program. Checks every event. Needs 6 GB in TMPDIR, and
 # the build that scripts/benchmark.sh makes.
 set -euo pipefail
@@ -9,7 +9,9 @@ cd "$(dirname "$0")/../.."
 programs=$PWD/build/bin
 
 for options in "" --random-ids "--rate 5e4" "--rate 200 --events 8000000" "--sources 2" \
-  "--sources 20000" "--disorder-ns 5000" "--resolution-ns 1000" "--threads 4"; do
+  "--sources 20000" "--disorder-ns 5000" "--resolution-ns 1000" "--resolution-ns 1000000" \
+  "--rate 3000 --events 12000000" "--burst 0.9" "--sources 8 --hosts 1" "--threads 4" \
+  "--events 800000000 --threads 16 --buffer-mib 750 --merges 1"; do
   printf '%-28s' "${options:-4,000 sources}"
   read -ra arguments <<<"$options"
   "$programs/slice_benchmark" "${arguments[@]}"

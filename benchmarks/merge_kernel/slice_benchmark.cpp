@@ -143,7 +143,6 @@ std::uint64_t read_memory_kib(std::string_view name) {
 /// Prints the CPU time, the elapsed time and the peak memory of `run`, which returns its event
 /// count.
 void time_phase(std::string_view name, const auto& run) {
-  ::malloc_trim(0);
   std::ofstream("/proc/self/clear_refs") << "5";  // Resets the peak.
   const std::uint64_t initial_kib = read_memory_kib("VmHWM:");
   const std::clock_t start_ticks = std::clock();
@@ -163,6 +162,7 @@ Result<int> time_slices(const Workload& workload, const std::vector<SliceInput>&
                        .inputs = {inputs.begin() + 1, inputs.end()},
                        .thread_count = workload.thread_count,
                        .buffer_byte_count = workload.buffer_mib << 20};
+  ::malloc_trim(0);  // Only the first merge then shows all its memory, and its page faults.
   std::array<std::string, 3> slices;
   const auto time_merge = [&](std::string_view name, std::string& slice) {
     // The page faults are not part of the merge.

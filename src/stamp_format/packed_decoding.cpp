@@ -70,7 +70,7 @@ CURLEW_SIMD_CLONES std::pair<FieldRanges, FieldRanges> decode_words(WordDeltas d
                                                                     std::uint64_t* output) {
   constexpr std::size_t kTileSize = 256;
   constexpr std::size_t kLineSize = 8;
-  alignas(64) std::array<std::uint64_t, kTileSize + kLineSize> tile{};
+  alignas(64) std::array<std::uint64_t, kTileSize + kLineSize> tile;
   FieldMeter delta_meter;
   FieldMeter word_meter;
   std::uint64_t word = tile[0] = output[0] = deltas.first_word;
@@ -81,6 +81,7 @@ CURLEW_SIMD_CLONES std::pair<FieldRanges, FieldRanges> decode_words(WordDeltas d
     for (const std::uint8_t*& plane : deltas.planes) {
       plane += size;
     }
+    std::fill_n(tile.begin() + size, kLineSize, 0);
     delta_meter.add_words(tile.data(), size);
     for (std::size_t line = 0; line < size; line += kLineSize) {
       __builtin_prefetch(output + (first + line) * stride, 1);

@@ -396,6 +396,41 @@ TEST_P(DenseSliceTest, DoesNotDependOnThreadCount) {
   expect_batch_kernel_result(request, bytes);
 }
 
+// Bursts, ties and a few wide intervals among mostly certain events, across many rounds.
+TEST_P(DenseSliceTest, MarksSparseEventsAcrossRounds) {
+  files.assign(2 + draw_below(12), {});
+  const std::int64_t resolution_ns = std::array{1, 1, 64, 50'000}[draw_below(4)];
+  const std::int64_t host_count = 1 + draw_below(3);
+  SliceRequest request{.from_ns = kSliceOriginNs + 1'000'000,
+                       .to_ns = kSliceOriginNs + 40'000'000,
+                       .thread_count = 3};
+  for (std::uint32_t index = 0; index < files.size(); ++index) {
+    const std::int64_t mean_gap_ns = std::int64_t{1000} << draw_below(8);
+    const std::int64_t bound_ns = std::int64_t{1} << draw_below(10);
+    std::vector<RecordedEvent> events;
+    for (std::int64_t offset_ns = 0; offset_ns < 41'000'000;) {
+      const bool is_burst = offset_ns / 100'000 % 100 == 50;
+      offset_ns += draw_below(2 * mean_gap_ns / (is_burst ? 100 : 1));
+      const std::int64_t time_ns = kSliceOriginNs + offset_ns - offset_ns % resolution_ns;
+      const auto draw_distance_ns = [&] {
+        return draw_below(draw_below(20'000) == 0 ? 3 * kMaxBoundNs : bound_ns);
+      };
+      events.push_back(
+          {{time_ns, time_ns - draw_distance_ns(), time_ns + draw_distance_ns()}, events.size()});
+    }
+    const stamp_format::FileHeader header{
+        .writer_id = index, .boot_id = {static_cast<std::uint8_t>(1 + index % host_count)}};
+    stamp_format::FileEncoder encoder(header);
+    append_events(encoder, events, 1 + draw_below(1000), draw_below(10) == 0 ? 0U : 77U);
+    const std::string& bytes = files[index].bytes = take_text(encoder);
+    request.inputs.push_back({.header = seal_file_header(header),
+                              .last_header = {.totals = encoder.get_totals()},
+                              .ranges = {{sizeof header, bytes.size()}},
+                              .read_range = make_range_reader(bytes)});
+  }
+  expect_batch_kernel_result(request, merge_to_bytes(request));
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, DenseSliceTest, testing::Range(0, 24));
 
 TEST(SliceRequestTest, MergesNoInputs) {
@@ -436,6 +471,59 @@ TEST(SliceRequestTest, RetainsNoMemoryBetweenSlices) {
     merge_blocks(block_event_count);
   }
   EXPECT_LT(get_allocated_size(), initial_size + (1 << 20));
+}
+
+/// Has files with the same kEventCount times, 100 ns apart.
+class EvenSliceTest : public testing::Test {
+ protected:
+  static constexpr std::int64_t kEventCount = 50'000;
+
+  void SetUp() override {
+    std::vector<RecordedEvent> events;
+    for (std::int64_t time_ns = 0; time_ns < 100 * kEventCount; time_ns += 100) {
+      events.push_back({{time_ns, time_ns - 200, time_ns + 200}, events.size()});
+    }
+    for (std::string& file : files) {
+      const stamp_format::FileHeader header{.writer_id = request.inputs.size()};
+      stamp_format::FileEncoder encoder(header);
+      append_events(encoder, events, 500);
+      file = take_text(encoder);
+      request.inputs.push_back({.header = seal_file_header(header),
+                                .last_header = {.totals = encoder.get_totals()},
+                                .ranges = {{sizeof header, file.size()}},
+                                .read_range = make_range_reader(file)});
+    }
+  }
+
+  std::array<std::string, 4> files;
+  SliceRequest request{.to_ns = 100 * kEventCount, .thread_count = 2, .segment_event_count = 2000};
+};
+
+TEST_F(EvenSliceTest, ReadsEachByteOnceAndStopsAtFailedWrite) {
+  std::atomic<std::uint64_t> read_size = 0;
+  for (SliceInput& input : request.inputs) {
+    input.read_range = [&read_size, read = input.read_range](std::uint64_t offset,
+                                                             std::span<std::byte> bytes) {
+      read_size += bytes.size();
+      return read(offset, bytes);
+    };
+  }
+  std::atomic<std::uint64_t> progress_count = 0;
+  request.progress_count = &progress_count;
+  std::string bytes;
+  ASSERT_TRUE(merge_slice(request, make_appender(bytes)));
+  EXPECT_EQ(progress_count, bytes.size());
+  const std::uint64_t input_size =
+      files.size() * (files[0].size() - sizeof(stamp_format::FileHeader));
+  EXPECT_EQ(read_size.exchange(0), input_size);
+
+  int write_count = 0;
+  const auto result = merge_slice(request, [&](stamp_format::Bytes /*bytes*/) -> Result<> {
+    return ++write_count == 3 ? make_failure("the disk is full") : Result<>{};
+  });
+  EXPECT_EQ(result.error().message, "the disk is full");
+  EXPECT_EQ(write_count, 3);
+  EXPECT_LT(read_size, input_size / 2);
 }
 
 TEST(SliceRequestTest, RefusesEmptyIntervalAndRepeatedFile) {
