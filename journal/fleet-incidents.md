@@ -85,6 +85,28 @@ To go further, each host would export its servers as one series, so that the cou
 The incident rules first took 17 s for an evaluation at 40,000 quiet hosts, and 44 s in the storm. They now read each fault's series once, and count the hosts every 15 s: 1.1 s in
 the storm of 4,000, and not measured again at 40,000. The older group `curlew-fleet` takes 5 to 19 s at 4,000 hosts on this machine, and 24 s at 40,000, against its interval of 5 s.
 
+### The rules at 40,000 hosts
+
+A tester's report timed out in this storm, on four loaded cores where two rule groups took 21 and 31 s. That timeout did not repeat. Single queries take 6 to 8 us for each series that they read, however they are written:
+`last_over_time`, `present_over_time` and a sum that drops labels all gained nothing. So the rules now read fewer series, and no group reads two metrics that every path has.
+
+| Change | Gain | Cost |
+| --- | --- | --- |
+| The two recordings of faults run every 15 s, as the scrapes do, and not every 5 s | A third of their CPU time | `CurlewIncident` comes up to 15 s later |
+| `CurlewBoundWide` reads three series of a host, not six | 0.99 s against 1.89 s | It needs a scrape in the last 20 s |
+| `curlew-servers` and `curlew-routes` are groups of their own | They run beside `curlew-fleet` | The rules can take more cores |
+
+The benchmark's hosts now have the 27 series that a report or a rule of 5 s reads. These are single runs with `GOMAXPROCS=4`, at a load of 50 to 150 for the new rules and up to 560 for the old ones, which therefore look worse than they are.
+
+| Storm | Old rules | New rules |
+| --- | --- | --- |
+| Report: median, slowest of 7 | 13.1 s, 15.2 s | 12.1 s, 13.4 s |
+| Longest group with an interval of 5 s | 30.7 s | 8.8 s |
+| `curlew-incidents`, and `curlew-faults` | 4.8 s every 5 s | 0.1 s every 5 s, and 7.7 s every 15 s |
+
+The report is no faster, and its queries are unchanged. It reads about 1.1 million series, which is 9 s of Prometheus's CPU time, and takes 5.9 s on four cores without rules. The groups of 5 s still overrun on such a machine.
+Only fewer series would change that, such as one series for a host's servers. With the old rules, the overloaded Prometheus also failed some evaluations with duplicates of one series; the cause was not found.
+
 The audit's grouping took 8.8 s in its worst case: 4,000 hosts with a dead server for a month, and 100 unrelated faults each.
 
 ## A second review

@@ -19,10 +19,12 @@ from prometheus import SCRAPE_INTERVAL_S, Prometheus, start_prometheus
 from scripted_server import start_scripted_servers
 from targets import format_target
 
-# With all metrics, 40,000 hosts need more memory than most machines have.
+# With all metrics, 40,000 hosts need more memory than most machines have. They keep those
+# that a report reads, and those that the rules read every 5 s.
 MAX_COMPLETE_HOST_COUNT = 10_000
 QUERIED_METRICS = re.compile(
-    r"curlew_(daemon_up|synchronized|error_bound|tolerance|limit|(host_)?uptime|min_delay|server_kind)"
+    r"curlew_(daemon_up|synchronized|error_bound|tolerance|limit|(host_)?uptime|min_delay|server_kind"
+    r"|holdover|server_disagrees|server_route_excess)"
 )
 
 

@@ -25,18 +25,21 @@ groups:
       - record: site:curlew_unreachable_hosts:count
         expr: count by (site) (up{job="curlew", site!=""} == 0)
 
-  # One alert for each cause, with the names and the thresholds of curlewctl fleet. inhibit.yml lets
-  # Alertmanager mute the alerts about their effects. "for" spans one scrape of every host.
-  - name: curlew-incidents
-    interval: 5s
+  # In a large fault, these two metrics have many series, so each is read once for each scrape.
+  - name: curlew-faults
+    interval: 15s
     rules:
-      # In a large fault, these two metrics have many series, so each is read once.
       - record: site_server:curlew_faults:count
         expr: count by (site, server, fault, direction) (curlew_server_fault_age_seconds)
 
       - record: site_server:curlew_delay_increase_seconds:avg
         expr: avg by (site, server, fault, direction) (curlew_server_delay_increase_seconds)
 
+  # One alert for each cause, with the names and the thresholds of curlewctl fleet. inhibit.yml lets
+  # Alertmanager mute the alerts about their effects. "for" spans one scrape of every host.
+  - name: curlew-incidents
+    interval: 5s
+    rules:
       - record: site_server:curlew_silences:count
         expr: sum by (site, server) (site_server:curlew_faults:count{fault="silence"})
 
@@ -153,20 +156,9 @@ groups:
   #
   # "X and X offset D unless (not X during D)" requires that X has lasted for D on the same host.
   # "for" would instead join the brief episodes of different hosts.
-  #
-  # A selector takes about 10 us for each series that it matches, whatever its value. So a condition
-  # on every path is a label or a recorded series that only a faulty path has, and must hold at four
-  # instants.
   - name: curlew-fleet
     interval: 5s
     rules:
-      - record: path:curlew_disagreement:active
-        expr: curlew_server_disagrees == 1
-
-      - record: path:curlew_longer_route:seconds
-        expr: |
-          curlew_server_route_excess_seconds > ignoring (server) group_left curlew_tolerance_seconds
-
       - alert: CurlewUnsynchronized
         expr: |
           count by (site) (
@@ -183,12 +175,12 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $value }} hosts have no fresh quorum, and their bounds grow."}
 
+      # Each comparison passes on the tolerance, so that it is read once.
       - alert: CurlewBoundWide
         expr: |
           count by (site) (
-            curlew_error_bound_seconds > curlew_tolerance_seconds
-            and curlew_error_bound_seconds offset 20s > curlew_tolerance_seconds
-            unless min_over_time(curlew_error_bound_seconds[20s]) <= curlew_tolerance_seconds)
+            curlew_tolerance_seconds < min_over_time(curlew_error_bound_seconds[20s])
+            < curlew_error_bound_seconds offset 20s)
         labels: {severity: warning}
         annotations:
           summary: >-
@@ -198,6 +190,30 @@ groups:
             $labels.site | query }}
             The most common cause is {{ .Labels.cause }}, with server {{ .Labels.server }}.
             {{- end }} See curlewctl status.
+
+      # CurlewServerRejected misses entries that are both polled and share a vote.
+      - alert: CurlewServerDuplicate
+        expr: |
+          count by (site) (
+            curlew_alarm{kind="duplicate_server"} == 1
+            and curlew_alarm{kind="duplicate_server"} offset 15s == 1
+            unless min_over_time(curlew_alarm{kind="duplicate_server"}[15s]) == 0)
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            {{ $value }} hosts have fewer votes than configured, because entries may be one machine.
+            See curlewctl sources.
+
+  # A selector takes about 10 us for each series that it matches, whatever its value. So a condition
+  # on every path is a label or a recorded series that only a faulty path has, and must hold at four
+  # instants.
+  #
+  # Prometheus evaluates a group on one thread, so each metric that every path has gets its own.
+  - name: curlew-servers
+    interval: 5s
+    rules:
+      - record: path:curlew_disagreement:active
+        expr: curlew_server_disagrees == 1
 
       - alert: CurlewServerUnreachable
         expr: |
@@ -242,18 +258,12 @@ groups:
             {{ $value }} hosts do not use {{ $labels.server }}: {{ $labels.verdict }}.
             See curlewctl sources.
 
-      # CurlewServerRejected misses entries that are both polled and share a vote.
-      - alert: CurlewServerDuplicate
+  - name: curlew-routes
+    interval: 5s
+    rules:
+      - record: path:curlew_longer_route:seconds
         expr: |
-          count by (site) (
-            curlew_alarm{kind="duplicate_server"} == 1
-            and curlew_alarm{kind="duplicate_server"} offset 15s == 1
-            unless min_over_time(curlew_alarm{kind="duplicate_server"}[15s]) == 0)
-        labels: {severity: warning}
-        annotations:
-          summary: >-
-            {{ $value }} hosts have fewer votes than configured, because entries may be one machine.
-            See curlewctl sources.
+          curlew_server_route_excess_seconds > ignoring (server) group_left curlew_tolerance_seconds
 
       - alert: CurlewRouteLonger
         expr: |
