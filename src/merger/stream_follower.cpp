@@ -148,7 +148,13 @@ Result<> StreamFollower::check_expired_slices() {
     pending_slices_.erase(pending_slices_.begin());
     has_missed_revision_ = true;
   }
-  if (next_slice_ < std::min(first_slice, slices_.end)) {
+  // Mergers remove expired slices in groups, so a reader that began in time can still catch up.
+  const auto next = active_slices_.find(next_slice_);
+  const bool is_unavailable = next != active_slices_.end() && next->second.is_examined &&
+                              !next->second.loader.has_revision() &&
+                              next->second.query.count_outstanding_answers() == 0;
+  if (next_slice_ < std::min(first_slice, slices_.end) &&
+      (is_unavailable || (options_.from_ns && next_slice_ == slices_.begin))) {
     return make_input_error("the stream starts at {}, so it has no slice from {}",
                             format_slice_start(grid_, first_slice),
                             format_slice_start(grid_, next_slice_));

@@ -251,6 +251,29 @@ def test_reader_repeats_only_the_slices_that_it_read_without_a_merger(
     assert server.count_sent_bytes(first_manifest) == 0
 
 
+def test_reader_takes_slices_that_expire_while_it_starts(stream: DirectoryStream) -> None:
+    merge_one_file(stream)
+    stop_merged_stream(stream)
+    shutil.copytree(stream.directory / "merger0", stream.directory / "copy")
+    stream.start_mergers("a a\nb b\n", "--retention=10s")
+    arguments = ["--merger=merger0", "--from", stream.start_ns, "--to", stream.start_ns + 1]
+    wait_until(lambda: stream.run_command("follow", *arguments).returncode == 2, "the expiry")
+    stream.kill_process("merger0")
+    lock = threading.Lock()
+
+    def expire_slices_before_manifest(path: str, body: bytes) -> Iterator[bytes]:
+        if path.endswith(".manifest"):
+            with lock:
+                if (status_path := stream.directory / "merger0/status").exists():
+                    status_path.rename(stream.directory / "copy/status")
+                    time.sleep(0.2)
+        yield body
+
+    with serve_merger(stream.directory / "copy") as server:
+        server.split_body = expire_slices_before_manifest
+        check_output(stream, stream.merge_files(), server.option)
+
+
 def test_directory_that_blocks_stops_neither_a_reader_nor_a_peer(stream: DirectoryStream) -> None:
     stream.write_file("a/feed.stamps", [stream.start_ns + n * 10**8 for n in range(1, 99)])
     (stream.directory / "merger1").mkdir()
