@@ -10,7 +10,7 @@
 - A *quorum* is all mergers, or all but fewer than `--copies`, not counting those that refill an empty disk. It has a copy of whatever `list-merged` has released.
   A first gap, the default start, and a revision of a slice whose manifest has left the 64 MiB of memory need one.
 - If a quorum no longer has events that the reader has seen, it takes what is left, and their sources have a gap. It does so only if the revision has something new,
-  and the quorum has not merely read an earlier listing of the same index.
+  and the quorum has not merely read an earlier listing of the same index. A quorum without any revision of the slice shows no loss.
 - A later revision that is only `sealed` is awaited, unless the reader takes sealed slices. A later gap is returned, and gives exit code 1 at `--to` unless gaps are accepted.
 
 **Cost.** A reader waits while revisions diverge. Without `--from` it fails after 10 s without a quorum, and takes up to 2 s longer beside a stopped merger.

@@ -29,10 +29,9 @@ std::vector<MergedSource> mark_lost_sources(const SliceManifest& joined,
   return sources;
 }
 
-/// Without the returned manifest, only a lower count shows a loss, and not its source.
-void mark_all_sources(SliceManifest& manifest) {
+void mark_all_sources(SliceManifest& manifest, SourceState max_state) {
   for (MergedSource& source : manifest.sources) {
-    source.coverage = std::min(source.get_state(), SourceState::kGap);
+    source.coverage = std::min(source.get_state(), max_state);
     source.membership.role = SourceRole::kExpected;
   }
 }
@@ -70,8 +69,12 @@ RevisionSelection select_revisions(SliceKnowledge& knowledge, std::vector<Stored
   selection.is_pending =
       !returned || ((!is_forgotten || !revisions.empty()) &&
                     has_changed_since_return(knowledge, totals, selection.is_partial));
-  if (has_fewer_events) {
-    mark_all_sources(selection.awaited);
+  if (revisions.empty() && !returned) {
+    // The only copy has vanished. Only the revision of its takeover can show a loss.
+    mark_all_sources(selection.awaited, SourceState::kMissing);
+  } else if (has_fewer_events) {
+    // Without the returned manifest, only a lower count shows a loss, and not its source.
+    mark_all_sources(selection.awaited, SourceState::kGap);
   } else if (selection.is_partial) {
     selection.awaited.sources = mark_lost_sources(knowledge.joined, current);
   }

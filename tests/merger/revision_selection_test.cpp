@@ -119,6 +119,16 @@ void run_reader_model(std::uint32_t seed) {
   EXPECT_GE(reader.added_count, 1);
 }
 
+TEST(RevisionSelectionTest, WaitsForTheTakeoverIfTheOnlyCopyVanishesDuringItsDownload) {
+  SliceKnowledge knowledge;
+  const StoredRevision revision = make_counted_revision({3, 2}, {kComplete, kComplete});
+  ASSERT_EQ(select_revisions(knowledge, {revision}, kComplete, true).revisions.size(), 1);
+  const RevisionSelection selection = select_revisions(knowledge, {}, kComplete, true);
+  EXPECT_TRUE(selection.is_pending);
+  EXPECT_EQ(selection.awaited.get_state(), kMissing);
+  EXPECT_EQ(select_revisions(knowledge, {revision}, kComplete, true).revisions.size(), 1);
+}
+
 TEST(RevisionSelectionTest, TakesNoRevisionThatHidesTheEventsOfAnotherManifest) {
   for (std::uint32_t seed = 0; seed < 10'000 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
