@@ -111,6 +111,15 @@ struct SliceData {
   bool operator==(const SliceData&) const = default;
 };
 
+/// The record that a file had before a layer added blocks of it.
+struct EarlierFile {
+  std::string source;
+  MergedFile file;
+  std::uint32_t layer_index = 0;  ///< In SliceManifest::list_data_files(); from 1.
+
+  bool operator==(const EarlierFile&) const = default;
+};
+
 /// Describes one revision of one slice.
 struct SliceManifest {
   StreamInterval interval;
@@ -119,6 +128,7 @@ struct SliceManifest {
   std::vector<MergedSource> sources;  ///< Sorted by name.
   /// The files of earlier revisions that have the other events, oldest first.
   std::vector<SliceData> lower_layers;
+  std::vector<EarlierFile> earlier_files;  ///< Sorted by `layer_index`.
 
   /// Returns `lower_layers`, and then `data`.
   [[nodiscard]] std::vector<SliceData> list_data_files() const;

@@ -72,10 +72,14 @@ void visit_fields(MaybeConst<SliceData> auto& data, auto& visitor) {
           totals.max_latest_distance_ns);
 }
 
+void visit_fields(MaybeConst<EarlierFile> auto& earlier, auto& visitor) {
+  visitor(earlier.source, earlier.file, earlier.layer_index);
+}
+
 void visit_fields(MaybeConst<SliceManifest> auto& manifest, auto& visitor) {
   visitor(manifest.interval, manifest.revision, manifest.data, manifest.sources);
   if constexpr (!kIsVersion1<decltype(visitor)>) {
-    visitor(manifest.lower_layers);
+    visitor(manifest.lower_layers, manifest.earlier_files);
   }
 }
 
@@ -185,10 +189,16 @@ bool is_valid_file(const MergedFile& file) {
 bool is_valid(const SliceManifest& manifest) {
   return manifest.lower_layers.size() < kMaxLayerCount &&
          is_strictly_sorted(manifest.sources, &MergedSource::name) &&
-         std::ranges::all_of(manifest.sources, [](const MergedSource& source) {
-           return is_strictly_sorted(source.files, &MergedFile::id) &&
-                  is_strictly_sorted(source.unfinished_file_names, std::identity{}) &&
-                  std::ranges::all_of(source.files, is_valid_file);
+         std::ranges::all_of(manifest.sources,
+                             [](const MergedSource& source) {
+                               return is_strictly_sorted(source.files, &MergedFile::id) &&
+                                      is_strictly_sorted(source.unfinished_file_names,
+                                                         std::identity{}) &&
+                                      std::ranges::all_of(source.files, is_valid_file);
+                             }) &&
+         std::ranges::is_sorted(manifest.earlier_files, {}, &EarlierFile::layer_index) &&
+         std::ranges::all_of(manifest.earlier_files, [&manifest](const EarlierFile& earlier) {
+           return manifest.find_source(earlier.source) != nullptr && is_valid_file(earlier.file);
          });
 }
 

@@ -89,6 +89,12 @@ Result<RevisionList> SliceBuilder::fetch_revisions() {
       (revision.is_local ? local_ids_ : peer_ids_).insert(data.id);
     }
   }
+  if (list.lost_manifest) {
+    verifies_all_files_ = true;
+    for (const SliceData& data : list.lost_manifest->list_data_files()) {
+      local_ids_.insert(data.id);
+    }
+  }
   has_revision_ = !list.revisions.empty();
   phase_times_.finish_phase(JobPhase::kPeers);
   return list;
@@ -102,6 +108,9 @@ Result<std::string> SliceBuilder::verify_local_file(const SliceData& data) {
     return "";
   }
   const auto path = context_.store->get_directory() / get_data_name(job_.slice_index, data);
+  if (std::error_code error; !exists(path, error) && !error) {
+    return path.string() + " is missing";
+  }
   return open_file(path, O_RDONLY).and_then([&](const auto& file) {
     return read_data_file(file, path, data, [](stamp_format::Bytes) { return Result<>{}; });
   });

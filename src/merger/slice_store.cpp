@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <charconv>
 #include <random>
 
 #include "common/text.h"
@@ -47,6 +48,16 @@ std::filesystem::path get_damaged_directory(std::filesystem::path manifest_path)
   return manifest_path.replace_extension(".damaged");
 }
 
+/// Names the empty file from which a directory listing shows whether a slice has all its layers.
+std::filesystem::path get_layers_path(std::filesystem::path manifest_path,
+                                      const SliceManifest& manifest) {
+  std::uint64_t id_sum = 0;
+  for (const SliceData& data : manifest.list_data_files()) {
+    id_sum += data.id;
+  }
+  return manifest_path.replace_extension(fmt::format(".{:016x}.layers", id_sum));
+}
+
 Result<> replace_durably(const std::filesystem::path& path, ByteView contents) {
   CURLEW_ASSIGN_OR_RETURN(const auto file, write_next_file(path, contents));
   CURLEW_RETURN_IF_ERROR(sync_descriptor(file, path));
@@ -64,6 +75,44 @@ std::string get_manifest_name(std::int64_t slice_index) {
 std::string get_data_name(std::int64_t slice_index, const SliceData& data) {
   return fmt::format("{}/{}/{}.{:016x}.slice", kSliceDirectoryName, slice_index / kSlicesPerGroup,
                      slice_index, data.id);
+}
+
+std::vector<std::int64_t> list_whole_slices(const std::filesystem::path& directory) {
+  struct SliceNames {
+    bool has_manifest = false;
+    bool has_data = false;
+    std::uint64_t id_sum = 0;
+    std::vector<std::uint64_t> expected_sums;  ///< A crash can leave several.
+  };
+  std::map<std::int64_t, SliceNames> slices;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(directory, error), end; !error && entry != end;
+       entry.increment(error)) {
+    const std::string name = entry->path().filename();
+    const std::size_t dot_index = name.find('.');
+    const auto slice = parse_integer<std::int64_t>(name.substr(0, dot_index));
+    if (!slice || dot_index == std::string::npos) {
+      continue;
+    }
+    std::uint64_t id = 0;
+    std::from_chars(name.data() + dot_index + 1, name.data() + name.size(), id, 16);
+    SliceNames& names = slices[*slice];
+    names.has_manifest = names.has_manifest || name.ends_with(".manifest");
+    if (name.ends_with(".slice")) {
+      names.has_data = true;
+      names.id_sum += id;
+    } else if (name.ends_with(".layers")) {
+      names.expected_sums.push_back(id);
+    }
+  }
+  std::vector<std::int64_t> whole_slices;
+  for (const auto& [slice, names] : slices) {
+    if (!error && names.has_manifest && names.has_data &&
+        std::ranges::count(names.expected_sums, names.id_sum) == std::ssize(names.expected_sums)) {
+      whole_slices.push_back(slice);
+    }
+  }
+  return whole_slices;
 }
 
 std::uint64_t draw_random_id() {
@@ -250,11 +299,17 @@ Result<> SliceStore::publish_manifest(std::int64_t slice_index,
         get_damaged_directory(path) / fmt::format("{:016x}.manifest", replaced->data.id),
         *replaced));
   }
+  if (!manifest.lower_layers.empty()) {
+    CURLEW_RETURN_IF_ERROR(open_file(get_layers_path(path, manifest), O_WRONLY | O_CREAT));
+  }
   // A power loss can undo the rename. The durable name before it lets read_manifest() repeat it.
   CURLEW_RETURN_IF_ERROR(write_manifest(get_next_path(path), manifest));
   CURLEW_RETURN_IF_ERROR(sync_directory(directory_ / kSliceDirectoryName));
   CURLEW_RETURN_IF_ERROR(rename_path(get_next_path(path), path));
   CURLEW_RETURN_IF_ERROR(sync_directory(path.parent_path()));
+  if (replaced && !replaced->lower_layers.empty() && replaced->data.id != manifest.data.id) {
+    ::unlink(get_layers_path(path, *replaced).c_str());
+  }
   remove_included_data(slice_index, manifest, replaced);
   return {};
 }

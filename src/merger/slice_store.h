@@ -20,6 +20,10 @@ inline constexpr std::string_view kObservationsFileName = "observations";
 [[nodiscard]] std::string get_manifest_name(std::int64_t slice_index);
 [[nodiscard]] std::string get_data_name(std::int64_t slice_index, const SliceData& data);
 
+/// Returns the sorted slices of one group's directory whose names show a manifest and all its
+/// files.
+[[nodiscard]] std::vector<std::int64_t> list_whole_slices(const std::filesystem::path& directory);
+
 [[nodiscard]] std::uint64_t draw_random_id();
 
 /// Fills `bytes` from `offset` of `file`.

@@ -6,6 +6,7 @@
 
 #include "merger/base_selection.h"
 #include "merger/file_update.h"
+#include "merger/layer_history.h"
 #include "merger/name_lookup.h"
 #include "merger/slice_membership.h"
 
@@ -62,6 +63,7 @@ class SliceUpdate {
         }
       }
     }
+    has_lost_manifest_ = true;
     join_sources(manifest_, sources);
     manifest_.revision = std::max(manifest_.revision, lost.revision + 1);
   }
@@ -91,8 +93,7 @@ class SliceUpdate {
     if (!check_replaced_files(merged.has_value())) {
       return false;
     }
-    manifest_.data = merged ? merged->data : bases_.front().manifest->data;
-    manifest_.lower_layers = merged ? merged->lower_layers : bases_.front().manifest->lower_layers;
+    record_layers(merged);
     record_blocks(merged);
     for (std::size_t position = 0; position < listings_.size(); ++position) {
       if (listings_[position]) {
@@ -123,7 +124,7 @@ class SliceUpdate {
   Result<bool> load_bases(bool needs_merge) {
     for (const StoredRevision& revision : revisions_) {
       if (std::ranges::count(bases_, &revision.manifest, &MergeBase::manifest) != 0 &&
-          (needs_merge || !revision.is_local)) {
+          (needs_merge || !revision.is_local || has_lost_manifest_)) {
         CURLEW_ASSIGN_OR_RETURN(std::string problem, io_.load_data(revision));
         if (!problem.empty()) {
           failed_inputs_.data[{revision.merger_index, revision.manifest.data.id}] =
@@ -308,6 +309,26 @@ class SliceUpdate {
     return blocks.error.empty() ? "some blocks were not merged" : blocks.error;
   }
 
+  /// Precedes record_blocks().
+  void record_layers(const std::optional<MergedData>& merged) {
+    manifest_.data = merged ? merged->data : bases_.front().manifest->data;
+    manifest_.lower_layers = merged ? merged->lower_layers : bases_.front().manifest->lower_layers;
+    if (!merged) {
+      manifest_.earlier_files = bases_.front().manifest->earlier_files;
+    } else if (!merged->lower_layers.empty()) {
+      std::vector<EarlierFile> changed_files;
+      for (const NewBlocks& blocks : blocks_) {
+        const StampFileId id = blocks.ranges.front().file.get_id();
+        if (blocks.end_offset > blocks.ranges.front().begin_offset) {
+          changed_files.push_back(
+              {blocks.source_name, get_source(blocks.source_name).get_file(id)});
+        }
+      }
+      manifest_.earlier_files = list_earlier_files(
+          *bases_.front().manifest, merged->lower_layers.size(), std::move(changed_files));
+    }
+  }
+
   void record_blocks(const std::optional<MergedData>& merged) {
     for (const NewBlocks& blocks : blocks_) {
       const StampFileId id = blocks.ranges.front().file.get_id();
@@ -417,7 +438,7 @@ class SliceUpdate {
       return true;
     }
     manifest_.revision = equal->manifest.revision;
-    return !equal->is_local || refreshed_count_ >= kMinRefreshedVersionCount;
+    return !equal->is_local || has_lost_manifest_ || refreshed_count_ >= kMinRefreshedVersionCount;
   }
 
   const SliceJob& job_;
@@ -437,7 +458,21 @@ class SliceUpdate {
   std::map<StampFileId, std::uint64_t> replaced_ends_;  ///< Of the files that are merged again.
   std::set<std::size_t> unread_indexes_;  ///< The sources that have blocks which were not merged.
   std::size_t refreshed_count_ = 0;
+  bool has_lost_manifest_ = false;  ///< A local revision is then only its lowest layers.
 };
+
+/// Adds the most layers of the lost local revision that have not failed.
+void add_intact_layers(RevisionList& list, const SliceManifest& lost,
+                       const FailedInputs& failed_inputs) {
+  constexpr std::size_t kLocalIndex = SIZE_MAX;
+  for (std::size_t count = lost.lower_layers.size(); count > 0; --count) {
+    if (!failed_inputs.data.contains({kLocalIndex, lost.lower_layers[count - 1].id})) {
+      list.revisions.insert(list.revisions.begin(),
+                            {kLocalIndex, true, truncate_layers(lost, count)});
+      return;
+    }
+  }
+}
 
 }  // namespace
 
@@ -472,6 +507,9 @@ Result<SliceOutcome> update_slice(const SliceJob& job, std::span<const StreamSou
     });
     outcome.needs_retry = list.has_failure || ignored_count > 0;
     std::ranges::move(list.warnings, std::back_inserter(outcome.warnings));
+    if (list.lost_manifest) {
+      add_intact_layers(list, *list.lost_manifest, failed_inputs);
+    }
     SliceUpdate update(job, sources, io, std::move(list.revisions), failed_inputs);
     if (list.lost_manifest) {
       update.require_events(*list.lost_manifest);

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "merger/layer_history.h"
 #include "merger/record_codec.h"
 
 namespace curlew {
@@ -59,6 +60,30 @@ TEST(ManifestLatticeTest, IncludesEventsComparesTheSetsOfBlocks) {
     for (unsigned right = 0; right < 1U << kBlockCount; ++right) {
       EXPECT_EQ(make_manifest(left, 0).includes_events(make_manifest(right, 0)),
                 (right & ~left) == 0);
+    }
+  }
+}
+
+TEST(LayerHistoryTest, LowestLayersHaveTheBlocksOfTheRevisionThatWroteThem) {
+  std::vector<SliceManifest> revisions{make_manifest(1, 0)};
+  // The fourth revision unites the second and third layers with its own.
+  for (const std::size_t kept_count : {1, 2, 1}) {
+    const SliceManifest base = revisions.back();
+    SliceManifest& revision =
+        revisions.emplace_back(make_manifest((2U << revisions.size()) - 1, 0));
+    revision.data.id = revisions.size();
+    revision.lower_layers = base.list_data_files();
+    revision.lower_layers.resize(kept_count);
+    revision.earlier_files =
+        list_earlier_files(base, kept_count, {{"host", base.sources[0].files[0]}});
+    EXPECT_EQ(decode_stream_record<SliceManifest>(encode_stream_record(revision), ""), revision);
+    for (std::size_t count = 1; count <= kept_count; ++count) {
+      const SliceManifest truncated = truncate_layers(revision, count);
+      const SliceManifest& expected = revisions[count - 1];
+      EXPECT_EQ(truncated.list_data_files(), expected.list_data_files());
+      EXPECT_EQ(truncated.earlier_files, expected.earlier_files);
+      EXPECT_EQ(truncated.sources[0].files, expected.sources[0].files);
+      EXPECT_EQ(truncated.get_state(), SourceState::kMissing);
     }
   }
 }

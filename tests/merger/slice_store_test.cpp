@@ -147,6 +147,21 @@ TEST_F(SliceStoreTest, KeepsALayerWhileAnyKeptRevisionListsIt) {
   EXPECT_FALSE(has_file(base) || has_file(united));
 }
 
+TEST_F(SliceStoreTest, NamesShowWhetherAnyLayerIsMissing) {
+  std::vector<SliceData> layers;
+  for (const std::uint64_t revision : {1, 2, 3}) {
+    layers.push_back(store_revision(revision, kSlice, {}, layers).value().data);
+    EXPECT_THAT(list_whole_slices(get_path("slices/5")), testing::ElementsAre(kSlice));
+  }
+  for (const SliceData& layer : layers) {
+    rename(get_path(get_data_name(kSlice, layer)), get_path(".moved"));
+    EXPECT_THAT(list_whole_slices(get_path("slices/5")), testing::IsEmpty());
+    rename(get_path(".moved"), get_path(get_data_name(kSlice, layer)));
+  }
+  ASSERT_TRUE(store_revision(4));
+  EXPECT_THAT(list_whole_slices(get_path("slices/5")), testing::ElementsAre(kSlice));
+}
+
 TEST_F(SliceStoreTest, ManifestWithoutALowerLayerIsDamaged) {
   const SliceManifest base = store_revision(1).value();
   ASSERT_TRUE(store_revision(2, kSlice, {}, {base.data}));

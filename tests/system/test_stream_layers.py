@@ -98,3 +98,24 @@ def test_copy_without_its_lower_layer_does_not_count(stream: DirectoryStream) ->
     result = stream.run_command("list-merged", "a", "--source=a", *stream.merger_options)
     assert (result.returncode, result.stdout) == (1, "")
     assert paths[1].name in result.stderr
+
+
+@pytest.mark.parametrize("fault", ["deleted_top", "damaged_top", "one_layer_each"])
+def test_lost_layer_loses_no_event_of_the_others(stream: DirectoryStream, fault: str) -> None:
+    base_paths = merge_base(stream, 20_000)
+    add_late_event(stream, "late")
+    archived_path = (stream.directory / "a/feed.stamps").rename(stream.directory / "archived")
+    for index, base_path in enumerate(base_paths):
+        merger = base_path.parents[2].name
+        stream.kill_process(merger)
+        (top_path,) = set(list_slice_files(stream, merger, "slice")) - {base_path}
+        if fault == "damaged_top":
+            damage_file(top_path, 20)
+        else:
+            (base_path if fault == "one_layer_each" and index == 0 else top_path).unlink()
+    stream.start_mergers()
+    stream.write_file("a/later.stamps", [stream.start_ns + 300_000_000])
+    wait_until(lambda: stream.read_manifests()[0]["event_count"] == 20_002, "all events")
+    stream.kill_process("a")
+    archived_path.rename(stream.directory / "a/feed.stamps")
+    stream.wait_for_output(stream.merge_files())
