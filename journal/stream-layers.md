@@ -32,6 +32,17 @@ Otherwise the old sequential rewrite runs. A layer that supersedes a whole file 
 
 This gives up one chance repair: a revision no longer finds damage in the unread part of a large file with two copies. A slice that is never revised has never had that repair.
 
+## A lost layer
+
+A model tester found two faults in the first version, in which a revision was whole or lost as before.
+
+| Fault | Fix |
+| --- | --- |
+| The loss of a layer of 292 bytes discarded the intact base. Its stamp files were deleted, so the slice became a gap with 1 of 20,001 events. | The manifest keeps each file's record from before each layer, so the lower layers are a revision of their own. A peer's revision also reuses the intact local files of a lost one. |
+| A restart lists only names, and a slice without one of its layers looked whole. The copy was never restored. | An empty file's name has the sum of the layers' identifiers. Reading each manifest instead would take 20 minutes for a week of 4,000 sources. |
+
+Layers above a lost one are still set aside, because their files' blocks would have a hole.
+
 ## Where the time goes
 
 4,000 directory sources in memory, two mergers with 6 threads and two copies, on 32 shared cores with a load of 50 to 100. Before is a68c3bb6, whose revisions are those of 0.6.0.
@@ -73,4 +84,4 @@ owner's look at that copy decode it seven times, at 1 to 1.7 ms each. A third of
 
 `RandomLayerTest` compares every revision, union and seek with the batch merge, for random disorder, clocks, pauses and segment sizes. It has passed 2,200 seeds.
 With its directed neighbours, it fails if the gap is halved, an overlapping segment stays skipped, a changed clock or an outside end is dropped, or either sequential rewrite is omitted.
-`test_stream_layers.py` checks that both copies keep their base file, and that damage in it is repaired.
+`test_stream_layers.py` checks that both copies keep their base file, that damage in it is repaired, and that a lost layer loses no other.
