@@ -114,6 +114,27 @@ Result<> FileIndexer::skip_damage(const IndexUpdate& update, WriterPosition& pos
   return {};
 }
 
+Result<std::int64_t> FileIndexer::find_min_lost_time(const WriterPosition& position,
+                                                     const stamp_format::FileTotals& totals,
+                                                     std::uint64_t end_offset) {
+  LocatedBlock block{position.offset};
+  CURLEW_ASSIGN_OR_RETURN(const auto bytes, file_.read_bytes(block.offset, sizeof block.header));
+  if (decode_block_header(bytes, file_.get_file().header, block.offset, block.header) ==
+          stamp_format::DecodeStatus::kOk &&
+      block.get_end_offset() == end_offset) {
+    return block.header.min_time_ns;
+  }
+  std::int64_t previous_ns = previous_.totals.max_time_ns;
+  if (previous_ns == kNoTimeNs) {
+    // The file gives no lower limit for its first events.
+    previous_ns = std::min(position.max_time_ns != kNoTimeNs ? position.max_time_ns : INT64_MAX,
+                           add_time_offset(totals.max_time_ns, -kLossMarginNs));
+  }
+  const auto disorder_ns =
+      static_cast<std::int64_t>(std::min<std::uint64_t>(totals.max_disorder_ns, INT64_MAX));
+  return add_time_offset(previous_ns, -disorder_ns);
+}
+
 Result<> FileIndexer::add_block_loss(const IndexUpdate& update, const WriterPosition& position,
                                      const stamp_format::FileTotals& totals,
                                      std::uint64_t end_offset) {
@@ -125,13 +146,13 @@ Result<> FileIndexer::add_block_loss(const IndexUpdate& update, const WriterPosi
   if (totals.counter_event_count == previous_.totals.counter_event_count) {
     interval.end_ns =
         add_time_offset(totals.max_time_ns, totals.max_distance_ns + kIndexMarginNs + 1);
-    if (!evidence.record && previous_.totals.max_time_ns != kNoTimeNs &&
-        totals.max_disorder_ns > previous_.totals.max_disorder_ns) {
-      // The lost events may have been late ones.
-      const auto disorder_ns =
-          static_cast<std::int64_t>(std::min<std::uint64_t>(totals.max_disorder_ns, INT64_MAX));
+    if (!evidence.record) {
+      // Only a record says how far the lost events may be behind the watermark.
+      CURLEW_ASSIGN_OR_RETURN(const std::int64_t min_time_ns,
+                              find_min_lost_time(position, totals, end_offset));
       interval.begin_ns =
-          std::min(interval.begin_ns, add_time_offset(previous_.totals.max_time_ns, -disorder_ns));
+          std::min(interval.begin_ns,
+                   add_time_offset(min_time_ns, -(totals.max_distance_ns + kIndexMarginNs)));
     }
   }
   const ListedFile& file = file_.get_file();

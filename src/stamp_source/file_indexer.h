@@ -41,6 +41,10 @@ class FileIndexer {
   /// The bytes from the position up to `next` are not valid blocks.
   Result<> skip_damage(const IndexUpdate& update, WriterPosition& position,
                        const stamp_format::LocatedBlock& next);
+  /// Returns the earliest time that the events of add_block_loss() can have, from the file alone.
+  Result<std::int64_t> find_min_lost_time(const WriterPosition& position,
+                                          const stamp_format::FileTotals& totals,
+                                          std::uint64_t end_offset);
   /// The events that `totals` count beyond the position, and up to `end_offset`, are lost.
   Result<> add_block_loss(const IndexUpdate& update, const WriterPosition& position,
                           const stamp_format::FileTotals& totals, std::uint64_t end_offset);

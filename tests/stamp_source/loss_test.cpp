@@ -203,6 +203,40 @@ TEST_F(LossTest, DamagedBlockWithoutEventsIsNoGap) {
   EXPECT_THAT(find_incomplete_seconds(), IsEmpty());
 }
 
+class DamagedLateBlockTest : public LossTest {
+ protected:
+  /// Each event is written 3 s behind the watermark. Damages the block of `damaged_second`.
+  void write_damaged_file(int damaged_second, std::streamoff offset_in_block) {
+    ManualWriter writer(get_path("feed.stamps"));
+    std::streamoff offset = offset_in_block;
+    for (int second = 1; second < 8; ++second) {
+      writer.record_progress(get_time_ns(second + 3.5));
+      if (second == damaged_second) {
+        offset += static_cast<std::streamoff>(file_size(get_path("feed.stamps")));
+      }
+      writer.write_events({{second, get_time_ns(second + 0.5)}});
+    }
+    writer.finish_series();
+    std::fstream(get_path("feed.stamps")).seekp(offset) << "damage";
+    erase_records();
+  }
+};
+
+TEST_F(DamagedLateBlockTest, WithoutRecordsTheLossStartsAtTheTimeInTheHeader) {
+  write_damaged_file(4, sizeof(stamp_format::BlockHeader) + 3);
+  EXPECT_THAT(find_incomplete_seconds(), ElementsAre(4));
+}
+
+TEST_F(DamagedLateBlockTest, WithoutRecordsOrHeaderTheLossStartsAtThePreviousEvent) {
+  write_damaged_file(4, 16);
+  EXPECT_THAT(find_incomplete_seconds(), ElementsAre(3, 4));
+}
+
+TEST_F(DamagedLateBlockTest, WithoutRecordsHeaderOrPreviousEventTheLossIsNotEmpty) {
+  write_damaged_file(1, 16);
+  EXPECT_THAT(find_incomplete_seconds(), ElementsAre(0, 1));
+}
+
 TEST_F(LossTest, RefusedEventsAreAGap) {
   ManualWriter writer(get_path("feed.stamps"));
   write_seconds(writer, 0, 3);
