@@ -15,7 +15,12 @@ constexpr double kMinTargetSpread = 0.5;
 constexpr double kFairnessExponent = 0.3;
 /// Outlasts the descent from a load of 1 to the target. Without any forward match, it is spent
 /// after 30 to 100 exchanges.
-constexpr double kMaxMatchCredit = 8;
+constexpr double kMinMatchCredit = 8;
+/// The credit grows at the target load as fast as a queue in the network spends it. This much lasts
+/// for 500 to 1,000 exchanges.
+constexpr double kMaxMatchCredit = 100;
+/// The rate that a queue in the network leaves, as a share of the highest since the last halving.
+constexpr double kMinRateShare = 0.25;
 /// Of one match in a moving average.
 constexpr double kMatchWeight = 1.0 / 16;
 
@@ -39,13 +44,14 @@ void UtilizationController::record_match(double rate, const DelayMatch& match) {
 
 void UtilizationController::activate(double rate, double min_rate) {
   min_rate_ = std::max(rate / 2, min_rate);
-  match_credit_ = kMaxMatchCredit;
+  match_credit_ = std::max(match_credit_, kMinMatchCredit);
 }
 
 double UtilizationController::update_rate(double rate, const DelayMatch& match, double weight) {
   const double match_count = match.is_forward_matched ? 1 : 0;
   const double expected_count = compute_expected_count(rate, match);
   match_credit_ = std::min(match_credit_ + match_count - expected_count / 2, kMaxMatchCredit);
+  min_rate_ = std::max(min_rate_, kMinRateShare * rate);
   return std::max(rate * (1 + kGain * weight * (match_count - expected_count)), min_rate_);
 }
 
