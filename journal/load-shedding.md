@@ -2,6 +2,7 @@
 
 Closes [bug-fast-server-overload](bug-fast-server-overload.md) and [bug-probing-overloads-busy-servers](bug-probing-overloads-busy-servers.md).
 The sections up to [the revision](#revision-evidence-of-load) describe the first version, 2b80d73d.
+[Utilization control](utilization-control.md) has since replaced the delayed reaction, the hold and the memory of a full buffer, and a start at a load of 16 recovers.
 
 ## Problem
 

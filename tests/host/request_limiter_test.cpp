@@ -371,6 +371,19 @@ TEST_F(SlowServerTest, QueueThatSheddingDoesNotShortenEndsTheControl) {
   EXPECT_EQ(get_rate(), 1.25);
 }
 
+TEST_F(SlowServerTest, LongControlOutlastsAQueueInTheNetwork) {
+  add_overload();
+  for (int index = 0; index < 1000; ++index) {
+    add_matched_replies(1, index % 5 < 2);
+  }
+  for (int index = 0; index < 300; ++index) {
+    add_matched_replies(1, false);
+    ASSERT_LT(get_rate(), 0.625) << index;
+  }
+  add_matched_replies(300, false);
+  EXPECT_EQ(get_rate(), 1.25);
+}
+
 TEST_F(SlowServerTest, ForwardJitterShedsNothingFromAServerThatWasMeasuredIdle) {
   server_load = ServerLoad::kIdle;
   add_overload();

@@ -11,7 +11,7 @@ namespace curlew {
 /// Invariant: while it is active, each DelayMatch moves the rate by at most kGain, and the expected
 /// move is zero only if forward delays match as often as they do at the target load. The target is
 /// higher for a lower rate, so the rates of all clients converge. The rate stays at or above half
-/// of the one that activate() got.
+/// of the one that activate() got, and a quarter of the highest one since.
 ///
 /// It deactivates itself when forward delays keep matching under half as often as expected: a queue
 /// that shedding does not shorten is the network's.
