@@ -64,6 +64,9 @@ The profile of small requests is flat: libcurl 26%, the kernel 24%, libc 23% (mo
 - 16 or 4 connections for each multi handle instead of 64: a listing took 54 and 66 us instead of 52. libcurl's scans are no longer the cost.
 - A receive buffer of 64 KiB and releasing OpenSSL's idle buffers: no measurable change at these sizes.
 
+A slice shorter than the index's cell of 100 ms retrieves the whole cell. At 1 billion events a second from 1,000 sources, each slice of 20 ms retrieved 141 MB for its 28 MB, and the retrieving threads
+took a third of the merger's 27 ns an event. Only a finer index can change that: any block of the cell may have a late event, and each merger has other slices. Faults on fresh pages for the blocks took 2.7% of that run, and 0.7% with slices of 100 ms, so buffers are not reused.
+
 An HTTP/1.1 client on OpenSSL halved the cost of a request. It was on the main branch for twenty minutes. Against libcurl with shared TLS files, it saved this much of a whole merger's CPU time:
 
 | Core-seconds | libcurl | Own client | Saving |
