@@ -41,7 +41,7 @@ constexpr Duration kMinReportedWait = 250us;
 /// taken for a wait while the share of losses exceeds the minimum, as after two in five requests.
 constexpr Duration kMaxServiceTime = 1ms;
 constexpr double kMinFullBufferLossShare = 0.19;
-constexpr double kLossShareWeight = 1.0 / 8;
+constexpr double kRecentLossWeight = 1.0 / 8;
 /// A full buffer gives this many waits in a row that differ by at most this fraction.
 constexpr int kStandingWaitCount = 4;
 constexpr int kSteadyWaitDivisor = 16;
@@ -110,7 +110,7 @@ void RequestLimiter::update_rate(const ReplyTiming& reply, double demand, Durati
   const double delay_s = to_seconds(reply.receive_time - reply.send_time);
   const Duration gap = reply.send_time - std::exchange(last_send_time_, reply.send_time);
   const double gap_s = reply_count_ == 0 ? 0 : std::abs(to_seconds(gap));
-  loss_share_ += kLossShareWeight * ((reply.follows_loss ? 1 : 0) - loss_share_);
+  loss_share_ += kRecentLossWeight * ((reply.follows_loss ? 1 : 0) - loss_share_);
   const bool is_queue_reported = detect_reported_queue(reply.residence_time);
   lossy_reply_count_ =
       reply.follows_loss ? kLossMemoryReplyCount : std::max(lossy_reply_count_ - 1, 0);
