@@ -38,8 +38,9 @@ void DirectoryWatcher::collect_changes(DirectoryChanges& changes) {
   struct stat status {};
   const bool exists = ::stat(path_.c_str(), &status) == 0;
   const std::pair directory_id{status.st_dev, status.st_ino};
-  if (std::exchange(directory_id_, directory_id) != directory_id || !exists ||
-      (has_notifications() && !read_notifications(changes))) {
+  const bool is_replaced = exists && std::exchange(directory_id_, directory_id) != directory_id;
+  is_replaced_ |= is_replaced;
+  if (is_replaced || !exists || (has_notifications() && !read_notifications(changes))) {
     notifications_ = {};
     is_listing_final_ = false;
   }

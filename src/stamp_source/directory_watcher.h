@@ -42,6 +42,8 @@ class DirectoryWatcher {
   void collect_changes(DirectoryChanges& changes);
 
   [[nodiscard]] bool has_notifications() const { return notifications_.is_open(); }
+  /// Returns whether `path` has named another directory since the last call, or first named one.
+  [[nodiscard]] bool take_replacement_flag() { return std::exchange(is_replaced_, false); }
 
  private:
   void start_notifications();
@@ -51,8 +53,9 @@ class DirectoryWatcher {
   std::filesystem::path path_;
   ChangeDetection detection_;
   FileDescriptor notifications_;
-  /// Of the directory that `path_` named at the last call.
+  /// Of the last directory that `path_` has named.
   std::pair<dev_t, ino_t> directory_id_{};
+  bool is_replaced_ = false;
   std::chrono::nanoseconds change_time_{};
   std::chrono::steady_clock::time_point change_seen_time_;
   /// The last listing holds for as long as the directory has `change_time_`.

@@ -41,12 +41,14 @@ std::int64_t FollowerSet::follow_writers(IndexUpdate& update) {
     order.emplace_back(followers_.at(writer_id).get_position().watermark_ns, writer_id);
   }
   std::ranges::sort(order);
+  has_running_writer_ = false;
   for (const auto& [previous_ns, writer_id] : order) {
     WriterFollower& follower = followers_.at(writer_id);
     polled_writers_.erase(writer_id);
     if (const Result<bool> has_ended = follower.index_new_blocks(update); !has_ended) {
       hold_watermark(fmt::format("writer {:016x}: {}", writer_id, has_ended.error().message));
     } else if (!*has_ended) {
+      has_running_writer_ = true;
       const std::int64_t writer_ns = follower.get_position().watermark_ns;
       watermark_ns = std::min(watermark_ns, writer_ns);
       std::int64_t& max_ns = update.index.boots.back().max_writer_watermark_ns;

@@ -22,6 +22,8 @@ class FollowerSet {
   /// Call it after a scan of the directory. Returns the lowest watermark among the host and its
   /// writers.
   [[nodiscard]] std::int64_t follow_writers(IndexUpdate& update);
+  /// Returns whether the last follow_writers() found a writer that had not ended.
+  [[nodiscard]] bool has_running_writer() const { return has_running_writer_; }
 
   /// Removes the writers that follow_writers() found ended, with neither a file nor a loss that one
   /// could end.
@@ -48,6 +50,7 @@ class FollowerSet {
   IndexCheckpoint checkpoint_;
   bool is_checkpoint_changed_ = true;
   bool is_checkpoint_due_ = false;
+  bool has_running_writer_ = false;
   bool is_reindexing_ = true;  ///< The writers' positions are lost, and no scan has followed.
   /// The host's watermark before the last scan that found every writer.
   std::int64_t new_writer_watermark_ns_ = stamp_format::kNoTimeNs;

@@ -99,7 +99,7 @@ class DirectoryPublisher final : public StampPublisher {
     update_run(host_watermark_ns);
     CURLEW_RETURN_IF_ERROR(move_entries_to_pages(update));
     CURLEW_RETURN_IF_ERROR(directory_.scan_files());
-    const std::int64_t watermark_ns = followers_.follow_writers(update);
+    const std::int64_t watermark_ns = follow_writers(update);
     if (repair_.is_running() || update_count_ % kPruningInterval == 0) {
       repair_.repair_losses(update);
     }
@@ -137,6 +137,21 @@ class DirectoryPublisher final : public StampPublisher {
     followers_ = FollowerSet(index_.version.index_id);
     repair_ = {};
     update_count_ = 0;
+  }
+
+  /// A writer stays in its directory, so after a replacement its events are in no published file.
+  std::int64_t follow_writers(IndexUpdate& update) {
+    const std::int64_t watermark_ns = followers_.follow_writers(update);
+    has_unreachable_writer_ |= directory_.take_replacement_flag() && had_running_writer_;
+    had_running_writer_ = followers_.has_running_writer();
+    if (!has_unreachable_writer_) {
+      return watermark_ns;
+    }
+    update.warnings.push_back(fmt::format(
+        "{} was replaced while a writer was running, so the watermark cannot advance; end the "
+        "writers of the old directory, move their files here, and restart the publisher",
+        directory_.get_path().string()));
+    return stamp_format::kNoTimeNs;
   }
 
   /// A backup may be restored while the publisher runs. An old page lacks entries without a gap. An
@@ -351,6 +366,8 @@ class DirectoryPublisher final : public StampPublisher {
   std::vector<std::int64_t> unexamined_pages_;
   std::vector<std::string> start_warnings_;
   bool has_loaded_copy_ = false;
+  bool had_running_writer_ = false;  ///< In the previous update, also of an earlier index.
+  bool has_unreachable_writer_ = false;
   std::uint64_t boot_key_ = 0;
   std::int64_t watermark_delay_ns_ = 0;
   std::int64_t run_time_ns_ = stamp_format::kNoTimeNs;  ///< The host's last watermark.

@@ -110,6 +110,8 @@ class StampDirectory {
                                                                  std::uint64_t boot_key) const;
   /// Returns whether a scan since the last call has found a file under a new name.
   [[nodiscard]] bool take_rename_flag() { return std::exchange(has_renamed_file_, false); }
+  /// Returns whether a scan since the last call was the first of the path's current directory.
+  [[nodiscard]] bool take_replacement_flag() { return watcher_.take_replacement_flag(); }
   /// Returns the writers whose files or registration a scan since the last call has visited.
   [[nodiscard]] std::set<std::uint64_t> take_changed_writers() {
     return std::exchange(changed_writers_, {});

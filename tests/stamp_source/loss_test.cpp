@@ -237,6 +237,53 @@ TEST_F(DamagedLateBlockTest, WithoutRecordsHeaderOrPreviousEventTheLossIsNotEmpt
   EXPECT_THAT(find_incomplete_seconds(), ElementsAre(0, 1));
 }
 
+class ReplacedDirectoryTest : public LossTest {
+ protected:
+  [[nodiscard]] std::filesystem::path get_old_path() const { return archive_.get_path() / "old"; }
+
+  /// Moves every entry into a new directory, which takes the path of the old one.
+  void replace_directory() const {
+    rename(directory_.get_path(), get_old_path());
+    create_directory(directory_.get_path());
+    for (const auto& entry : std::vector(std::filesystem::directory_iterator(get_old_path()), {})) {
+      rename(entry.path(), get_path() / entry.path().filename());
+    }
+  }
+};
+
+TEST_F(ReplacedDirectoryTest, RunningWriterStopsTheWatermark) {
+  ManualWriter writer(get_path("feed.stamps"));
+  write_seconds(writer, 0, 1);
+  publish(get_time_ns(2));
+  replace_directory();
+  write_seconds(writer, 2, 3);
+  EXPECT_THAT(publish(get_time_ns(4)).warnings,
+              testing::Contains(HasSubstr("was replaced while a writer was running")));
+  writer.finish_series();
+  publish(get_time_ns(9));
+  EXPECT_EQ(list_interval({}).watermark_ns, get_time_ns(2));
+  restart_publisher();
+  EXPECT_THAT(find_incomplete_seconds(), IsEmpty());
+}
+
+TEST_F(ReplacedDirectoryTest, WithoutRunningWriterTheWatermarkAdvances) {
+  write_series(2);
+  publish(get_time_ns(3));
+  replace_directory();
+  EXPECT_THAT(find_incomplete_seconds(), IsEmpty());
+}
+
+TEST_F(ReplacedDirectoryTest, DirectoryThatReturnsIsNotReplaced) {
+  ManualWriter writer(get_path("feed.stamps"));
+  write_seconds(writer, 0, 1);
+  publish(get_time_ns(2));
+  rename(directory_.get_path(), get_old_path());
+  EXPECT_FALSE(publisher_->update_listing(get_time_ns(2), {}));
+  rename(get_old_path(), directory_.get_path());
+  writer.finish_series();
+  EXPECT_THAT(find_incomplete_seconds(), IsEmpty());
+}
+
 TEST_F(LossTest, RefusedEventsAreAGap) {
   ManualWriter writer(get_path("feed.stamps"));
   write_seconds(writer, 0, 3);
