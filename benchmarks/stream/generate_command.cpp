@@ -36,7 +36,9 @@ class SimulatedHost {
   SimulatedHost(const std::filesystem::path& directory, const SourceWorkload& workload)
       : workload_(workload) {
     const bool is_new = std::filesystem::create_directories(directory);
-    publisher_ = get_value(StampPublisher::open(directory, {}));
+    // One user has too few inotify instances for thousands of publishers.
+    publisher_ =
+        get_value(StampPublisher::open(directory, {.change_detection = ChangeDetection::kPolling}));
     publish_files(stamp_format::kNoTimeNs);
     if (!is_new) {
       const auto listings =

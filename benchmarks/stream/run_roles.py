@@ -33,6 +33,8 @@ from stream_servers import build_server_block, get_client_options, make_certific
 from targets import format_target
 
 BACKLOG_START = 1_700_000_010
+# For each generator process. A live source keeps five descriptors open.
+MAX_LIVE_SOURCE_COUNT = 2000
 # A merger starts a slice this long after the first multiple of the step that follows its end.
 START_DELAY_SECONDS = 0.18
 WATERMARK_STEP_SECONDS = 0.5
@@ -83,27 +85,34 @@ def list_merger_options(options: Options) -> list[object]:
 
 
 @contextlib.contextmanager
-def serve_sources(options: Options, index: int) -> Iterator[Process]:
-    """Yields the generator. A backlog is complete by then; a restart continues the files."""
+def serve_sources(options: Options, index: int) -> Iterator[None]:
+    """A backlog is complete when this yields. A restart continues the files."""
     sources = get_sources(options, index)
     root = options.data / f"hosts{index}"
     ports = range(options.source_port, options.source_port + len(sources))
     addresses = [f"{options.listen}:{port}" for port in ports]
     block = build_server_block("stamps", root / "$server_port", addresses, options.certificates)
-    with (
-        start_nginx(
-            options.data / f"hosts{index}-nginx", block, ("127.0.0.1", ports[-1]), options.workers
-        ),
-        start_program(
+    group_size = MAX_LIVE_SOURCE_COUNT if options.live else len(sources)
+    offsets = range(0, len(sources), group_size)
+
+    def start_generator(offset: int) -> contextlib.AbstractContextManager[Process]:
+        return start_program(
             *("stream_load", *list_workload_options(options), "generate", root),
-            *("--first-source", sources.start, "--local-count", len(sources)),
-            *("--first-name", ports.start, "--duration", f"{options.duration}s"),
-            *("--threads", options.generator_threads, *(["--live"] if options.live else [])),
-        ) as generator,
-    ):
-        if not options.live and generator.wait(options.timeout) != 0:
+            *("--first-source", sources[offset], "--first-name", ports[offset]),
+            *("--local-count", min(group_size, len(sources) - offset)),
+            *("--duration", f"{options.duration}s", *(["--live"] if options.live else [])),
+            *("--threads", math.ceil(options.generator_threads / len(offsets))),
+        )
+
+    with contextlib.ExitStack() as stack:
+        nginx_directory = options.data / f"hosts{index}-nginx"
+        stack.enter_context(
+            start_nginx(nginx_directory, block, ("127.0.0.1", ports[-1]), options.workers)
+        )
+        generators = [stack.enter_context(start_generator(offset)) for offset in offsets]
+        if not options.live and generators[0].wait(options.timeout) != 0:
             raise RuntimeError("the generator failed")
-        yield generator
+        yield
 
 
 def serve_output(options: Options, index: int) -> contextlib.AbstractContextManager[Process]:
