@@ -5,11 +5,9 @@
 
 #include <algorithm>
 #include <ranges>
-#include <set>
 
 #include "common/checksum.h"
 #include "common/field_codec.h"
-#include "common/text.h"
 #include "merger/record_codec.h"
 #include "merger/slice_store.h"
 
@@ -142,20 +140,7 @@ StoredSlices list_stored_slices(const std::filesystem::path& directory, SliceRan
   StoredSlices stored{.begin_slice = *std::ranges::partition_point(
                           std::views::iota(range.begin, range.end),
                           [&](std::int64_t slice) { return get_group(slice) != group; })};
-  std::set<std::int64_t> manifest_slices;
-  std::set<std::int64_t> data_slices;
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(directory / group, error), end;
-       !error && entry != end; entry.increment(error)) {
-    const std::string name = entry->path().filename();
-    const auto slice = parse_integer<std::int64_t>(name.substr(0, name.find('.')));
-    if (slice && name.ends_with(".manifest")) {
-      manifest_slices.insert(*slice);
-    } else if (slice && name.ends_with(".slice")) {
-      data_slices.insert(*slice);
-    }
-  }
-  std::ranges::set_intersection(manifest_slices, data_slices, std::back_inserter(stored.slices));
+  stored.slices = list_whole_slices(directory / group);
   return stored;
 }
 

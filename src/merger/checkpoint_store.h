@@ -17,7 +17,7 @@ namespace curlew {
 
 struct StoredSlices {
   std::int64_t begin_slice = 0;
-  std::vector<std::int64_t> slices;  ///< Those with a manifest and a data file. Sorted.
+  std::vector<std::int64_t> slices;  ///< Those with a manifest and all its files. Sorted.
 };
 
 /// Lists the names in the group directory of the last slice of `range`, which is not empty. If that

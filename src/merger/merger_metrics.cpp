@@ -13,7 +13,7 @@ void MergerCounters::add_outcome(const SliceJob& job, const SliceOutcome& outcom
   }
   const SliceManifest& manifest = *outcome.stored_manifest;
   if (outcome.was_merged) {
-    event_count += manifest.data.totals.event_count;
+    event_count += outcome.merged_event_count;
     byte_count += manifest.data.size;
   }
   slice_counts.at(static_cast<std::size_t>(SourceState::kGap)) += outcome.has_new_gap ? 1 : 0;
@@ -72,7 +72,8 @@ void add_merger_metrics(const SliceScheduler& scheduler, const MergerCounters& c
                   counters.revision_count);
   list.add_sample("stream_copies_total", "Revisions that were copied from a peer",
                   counters.copy_count);
-  list.add_sample("stream_events_total", "Events merged, once for each revision",
+  list.add_sample("stream_events_total",
+                  "Events written by merges; a revision counts its new layer",
                   counters.event_count);
   list.add_sample("stream_bytes_total", "Bytes of the merged revisions", counters.byte_count);
   for (std::size_t index = 0; index < PhaseTimes::kNames.size(); ++index) {

@@ -202,7 +202,6 @@ class ThreadedMerger final : public MergerService {
                 .source_set = source_set_.get(),
                 .observations = &*observations_,
                 .absent_files = &absent_files_,
-                .pending_fetch_size = &pending_fetch_size_,
                 .seal_timeout = options_.seal_timeout,
                 .source_timeout = options_.source_timeout,
                 .merge_queue = &merge_queue_,
@@ -296,7 +295,6 @@ class ThreadedMerger final : public MergerService {
   std::optional<ObservationStore> observations_;
   std::unique_ptr<MergerSet> peers_;
   MergeQueue merge_queue_{static_cast<int>(options_.thread_count)};
-  std::atomic<std::uint64_t> pending_fetch_size_ = 0;
   AbsentFiles absent_files_;
   SliceGrid grid_;
   BuilderContext context_;

@@ -27,7 +27,6 @@ struct BuilderContext {
   SourceSet* source_set = nullptr;
   ObservationStore* observations = nullptr;
   AbsentFiles* absent_files = nullptr;
-  std::atomic<std::uint64_t>* pending_fetch_size = nullptr;
   Duration seal_timeout{};
   Duration source_timeout{};
   MergeQueue* merge_queue = nullptr;

@@ -96,10 +96,10 @@ Result<> StateWriter::apply_retention() {
   state_.tracker->set_first_slice(
       std::max(first_slice, state_.tracker->get_settings().first_slice));
   lock.unlock();
-  // A longer retention must not make a later run take the removed slices for lost. If the disk is
-  // full, the next status repeats this write.
-  std::ignore = save_settings();
   status_lock.unlock();
+  // Neither a reader nor a later run with a longer retention must take the removed slices for lost.
+  // If the disk is full, the next status repeats these writes.
+  std::ignore = publish_status();
   return context_.store->remove_expired_slices(first_slice);
 }
 

@@ -12,7 +12,7 @@ namespace curlew {
 namespace {
 
 constexpr std::size_t kMaxGapCount = 32;
-/// Bounds the memory that one source's listing takes in a merger.
+/// Bounds the memory that one source's listing takes in a merger, for each page's time.
 constexpr std::size_t kMaxListedRangeCount = 4096;
 
 std::int64_t divide_rounding_down(std::int64_t value, std::int64_t divisor) {
@@ -268,6 +268,10 @@ Result<SourceListing> select_interval(const StampIndex& index, const StreamInter
                       return gap.overlaps(interval);
                     });
   std::erase_if(listing.losses, [](const ListedLoss& loss) { return loss.may_be_merged; });
+  const auto page_count = (__int128_t{interval.end_ns} - interval.begin_ns) /
+                          (__int128_t{kPageCellCount} * kIndexIntervalNs);
+  const std::size_t max_range_count =
+      kMaxListedRangeCount * static_cast<std::size_t>(1 + page_count);
   for (const auto& [id, indexed] : index.files) {
     IndexedFile selected;
     for (const IndexEntry& entry : indexed.entries) {
@@ -277,8 +281,8 @@ Result<SourceListing> select_interval(const StampIndex& index, const StreamInter
     }
     selected.normalize_entries();
     if (listing.ranges.size() + listing.unfinished_file_names.size() + selected.entries.size() >
-        kMaxListedRangeCount) {
-      return make_failure("the interval has more than {} ranges", kMaxListedRangeCount);
+        max_range_count) {
+      return make_failure("the interval has more than {} ranges", max_range_count);
     }
     for (const IndexEntry& entry : selected.entries) {
       if (entry.end_offset == 0) {

@@ -125,7 +125,9 @@ def test_retention_deletes_slices_and_the_reader_says_so(tmp_path: Path) -> None
     with start_program("curlewctl", *list_arguments(tmp_path, "--retention=1s")):
         group = slices / str(START_NS // 10_000_000 // 1000)
         wait_until(lambda: not group.exists(), "the deletion of expired slices")
-    result = run_program("curlewctl", "follow", "--merger", slices.parent, "--from", START_NS)
+    result = run_program(
+        "curlewctl", "follow", "--merger", slices.parent, "--from", START_NS, timeout=60
+    )
     assert result.returncode == 2
     assert "the stream starts at" in result.stderr
 
