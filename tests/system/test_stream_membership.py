@@ -243,7 +243,9 @@ def test_late_event_whose_file_is_gone_gives_a_complete_slice_a_counted_gap(
             probe = ["--sources=sources", "--output-dir=probe", "--from", stream.start_ns]
             stream.start_command("probe", "stream", *probe)
             options = ["--merger=probe", "--to", stream.start_ns + SLICE_NS]
-            wait_until(lambda: "late" in stream.run_command("follow", *options).stdout, "the event")
+            wait_until(
+                lambda: "late.stamps" in stream.run_command("follow", *options).stdout, "the event"
+            )
             stream.kill_process("a")
             (stream.directory / "a/late.stamps").rename(stream.directory / "archived")
         stream.wait_for_states(["gap", *COMPLETE[1:]])
