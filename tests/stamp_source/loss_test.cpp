@@ -237,6 +237,20 @@ TEST_F(DamagedLateBlockTest, WithoutRecordsHeaderOrPreviousEventTheLossIsNotEmpt
   EXPECT_THAT(find_incomplete_seconds(), ElementsAre(0, 1));
 }
 
+TEST_F(LossTest, WithoutRecordsTheLossOfATruncatedFileOmitsLateEvents) {
+  {
+    ManualWriter writer(get_path("feed.stamps"), 1 << 16);
+    writer.record_progress(get_time_ns(6.5));
+    writer.write_events({{0, get_time_ns(3.5)}});
+    writer.finish_series();
+  }
+  erase_records();
+  resize_file(get_file_path(0),
+              file_size(get_file_path(0)) - sizeof(stamp_format::BlockHeader) - 1);
+  EXPECT_OPEN_BUG(find_incomplete_seconds(), testing::Contains(3), testing::Contains(6),
+                  "journal/bug-damaged-late-block-gives-no-gap.md");
+}
+
 class ReplacedDirectoryTest : public LossTest {
  protected:
   [[nodiscard]] std::filesystem::path get_old_path() const { return archive_.get_path() / "old"; }
@@ -264,6 +278,19 @@ TEST_F(ReplacedDirectoryTest, RunningWriterStopsTheWatermark) {
   EXPECT_EQ(list_interval({}).watermark_ns, get_time_ns(2));
   restart_publisher();
   EXPECT_THAT(find_incomplete_seconds(), IsEmpty());
+}
+
+TEST_F(ReplacedDirectoryTest, RestartedPublisherMissesTheRunningWriter) {
+  ManualWriter writer(get_path("feed.stamps"));
+  write_seconds(writer, 0, 1);
+  publish(get_time_ns(2));
+  replace_directory();
+  rename(get_path("feed.stamps"), get_old_path() / "feed.stamps");
+  copy_file(get_old_path() / "feed.stamps", get_path("feed.stamps"));
+  write_seconds(writer, 2, 3);
+  restart_publisher();
+  EXPECT_OPEN_BUG(find_incomplete_seconds(), testing::Contains(3), ElementsAre(2),
+                  "journal/bug-replaced-directory-hides-writer.md");
 }
 
 TEST_F(ReplacedDirectoryTest, WithoutRunningWriterTheWatermarkAdvances) {
