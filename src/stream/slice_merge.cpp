@@ -1,5 +1,6 @@
 #include "stream/slice_merge.h"
 
+#include <tbb/info.h>
 #include <tbb/task_arena.h>
 
 #include <algorithm>
@@ -147,9 +148,9 @@ Result<SliceResult> merge_slice(const SliceRequest& request, const ByteWriteFunc
     }
     return write_bytes(bytes);
   };
-  return tbb::task_arena(std::max(request.thread_count, 1)).execute([&] {
-    return merge_slice_files(request, files, write_and_count);
-  });
+  // TBB prints a warning for an arena with more threads than cores.
+  return tbb::task_arena(std::clamp(request.thread_count, 1, tbb::info::default_concurrency()))
+      .execute([&] { return merge_slice_files(request, files, write_and_count); });
 }
 
 MergeCost estimate_merge_cost(const SliceRequest& request) {
