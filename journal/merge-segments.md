@@ -80,10 +80,13 @@ What failed:
 
 - AVX-512 clones gained nothing, and made the interleaving of bytes 2.7 times as slow.
 - Keys of 32 bits in the sort's output gained 0.05 ns. Three digits of 7 bits were no faster than two of 11.
+- At one event a nanosecond, two small digits are no faster than one of 14 bits.
 - 8 and 20 events for each visit to a run are as fast as 12. With 28, a range leaves the second-level cache, which costs 1.3 ns.
 
 ## What stands in the way
 
+- **The 2 s.** A whole merger took 2.76 s and 22 core-seconds for the large slice on a separate AMD machine, with retrieval and storage, against 11.5 s before. The merge's own share was not measured there.
+- **Short slices.** A merger takes 27 ns an event for slices of 20 ms from 1,000 directories. The sort takes 5.8, at one event a nanosecond, and zeroing fresh pages about 2, because each merge has its own pool.
 - **Small blocks.** Zstandard takes 12 to 13 us for a block of 1,500 events, as for one of 4,096. A third of that builds Huffman tables. Only another stamp format would lower it.
 - **40,000 sources.** A segment then has 26 events of each, so the search and the first event of each run take 10 ns, and gathering 6.5. The format fixes the size of a segment.
 - **Disorder.** A file that declares any goes through records of 40 bytes, which costs about 25 ns.
