@@ -1,6 +1,9 @@
 #include "bench/live/emulator_thread.h"
 
+#include <unistd.h>
+
 #include <algorithm>
+#include <tuple>
 
 #include "host/host_settings.h"
 
@@ -26,6 +29,9 @@ constexpr Duration kMaxReadDelay = 200ms;
 
 /// A thread then needs about 5% of a core, which it gets also on an overloaded machine.
 constexpr std::size_t kHostsPerEmulatorThread = 100;
+/// Over 100 runnable daemons outweigh a thread even at their lowest priority. Late daemons handle
+/// more packets in each wake-up and catch up, and a late emulator does not.
+constexpr int kLargeFleetNiceIncrement = -10;
 
 Duration select_tick_interval(const RunPlan& plan) {
   return select_read_delay(plan) > 0ns
@@ -34,7 +40,7 @@ Duration select_tick_interval(const RunPlan& plan) {
 }
 
 /// A `tick_interval` of zero handles each packet at once.
-void run_emulators(const std::stop_token& stop_token, const RunClock& clock,
+void run_emulators(const std::stop_token& stop_token, const RunPlan& plan,
                    const std::vector<EmulatorFactory>& factories, Duration tick_interval) {
   std::vector<std::unique_ptr<Emulator>> emulators;
   std::vector<pollfd> entries;
@@ -47,6 +53,10 @@ void run_emulators(const std::stop_token& stop_token, const RunClock& clock,
       entries.push_back({.fd = descriptor, .events = POLLIN});
     }
   }
+  if (plan.fleet_host_count >= kMinDelayedHostCount) {
+    // It applies to this thread, and fails without CAP_SYS_NICE.
+    std::ignore = ::nice(kLargeFleetNiceIncrement);
+  }
   while (!stop_token.stop_requested()) {
     Duration timeout = Duration::max();
     std::span<const pollfd> remaining_entries = entries;
@@ -56,7 +66,7 @@ void run_emulators(const std::stop_token& stop_token, const RunClock& clock,
       remaining_entries = remaining_entries.subspan(entry_counts[index]);
     }
     if (tick_interval > 0ns && timeout > 0ns) {
-      const Duration delay = tick_interval - clock.read_time() % tick_interval;
+      const Duration delay = tick_interval - plan.clock.read_time() % tick_interval;
       std::this_thread::sleep_for(delay);
       timeout -= delay;
     }
@@ -96,7 +106,7 @@ std::vector<std::jthread> start_emulator_threads(const RunPlan& plan,
   std::vector<std::jthread> threads;
   threads.reserve(groups.size());
   for (std::vector<EmulatorFactory>& group : groups) {
-    threads.emplace_back(run_emulators, std::cref(plan.clock), std::move(group),
+    threads.emplace_back(run_emulators, std::cref(plan), std::move(group),
                          has_modelled_timestamps ? select_tick_interval(plan) : 0ns);
   }
   return threads;

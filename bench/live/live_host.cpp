@@ -78,7 +78,7 @@ class LiveHost final : public ScoredHost {
       signal_daemon_condition();
     }
     update_applications(time);
-    last_change_time_ = context.plan.clock.read_time();
+    progress_time_ = context.plan.clock.read_time();
     return {};
   }
 
@@ -114,7 +114,7 @@ class LiveHost final : public ScoredHost {
         break;
     }
     update_applications(fault.time);
-    last_change_time_ = context.plan.clock.read_time();
+    progress_time_ = context.plan.clock.read_time();
     return {};
   }
 
@@ -144,23 +144,27 @@ class LiveHost final : public ScoredHost {
     if (!condition.is_daemon_running() || !daemon.get_process_id()) {
       return;
     }
-    const sim::ScenarioTime now = context.plan.clock.read_time();
-    const auto find_lag = [&] {
-      std::optional<sim::ScenarioTime> event_time;
-      if (page_.byte_count >= kClockPageFileSize) {
-        const auto& record =
-            get_suspend_record(*static_cast<const ClockPage*>(page_.address.get()));
-        const std::uint64_t counter = SharedMemory::load(record.verified_counter);
-        event_time = machine_.get_counter(now).find_time(counter, context.plan.clock.read_time());
-      }
-      return now - std::max(event_time.value_or(last_change_time_), last_change_time_) -
-             kMaxEventInterval;
-    };
-    if (find_lag() > Duration::zero()) {
+    Duration lag = measure_timer_lag();
+    if (lag > Duration::zero()) {
       // The daemon may have a new file.
       page_ = map_read_only(environment_.runtime_directory / kClockPageFileName);
+      lag = measure_timer_lag();
     }
-    context.timer_lag.record_lag(find_lag());
+    context.timer_lag.record_lag(lag);
+  }
+
+  Duration measure_timer_lag() {
+    const sim::ScenarioTime now = context.plan.clock.read_time();
+    if (page_.byte_count >= kClockPageFileSize) {
+      const auto& record = get_suspend_record(*static_cast<const ClockPage*>(page_.address.get()));
+      const CounterTicks counter = SharedMemory::load(record.verified_counter);
+      if (std::exchange(event_counter_, counter) != counter) {
+        // A value that is newer than `now`, or from another boot, still shows an event.
+        progress_time_ = std::max(progress_time_,
+                                  machine_.get_counter(now).find_time(counter, now).value_or(now));
+      }
+    }
+    return now - progress_time_ - kMaxEventInterval;
   }
 
   /// Reads the blocks on the disk that no earlier call has read, for their alarms and to refine the
@@ -312,8 +316,9 @@ class LiveHost final : public ScoredHost {
   std::size_t scored_block_count_ = 0;
   sim::ScenarioTime stop_deadline_{};
   ReadOnlyMapping page_;
-  /// When the bench started the host or applied its last fault.
-  sim::ScenarioTime last_change_time_{};
+  CounterTicks event_counter_ = 0;
+  /// Of the daemon's last known event, the host's start or its last fault, whichever is latest.
+  sim::ScenarioTime progress_time_{};
 };
 
 }  // namespace

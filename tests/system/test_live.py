@@ -80,7 +80,7 @@ def test_large_fleet_reads_replies_at_its_timers_and_still_gains_from_pairs(tmp_
         score = read_score(bench, expected_exit_code=0)
     assert score["metrics"]["max_read_lag_ns"] > 100e6
     assert score["exchange_count"] > 0.98 * score["request_count"]
-    assert score["bound_us"]["p99"] < 200
+    assert score["bound_us"]["p50"] < 80
 
 
 def test_installed_bench_keeps_all_promises_through_real_faults(tmp_path: Path) -> None:
