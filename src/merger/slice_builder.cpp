@@ -228,7 +228,9 @@ Result<std::optional<MergedData>> SliceBuilder::merge_revision(std::span<const M
     CURLEW_ASSIGN_OR_RETURN(TemporaryData file, context_.store->create_temporary_data());
     TemporaryData& data = outputs.emplace_back(std::move(file));
     CURLEW_ASSIGN_OR_RETURN(RangeReadFunction read_range, open_range_reader(data.get_path()));
-    return LayerOutput{[this, &data](stamp_format::Bytes bytes) {
+    return LayerOutput{[this, &data](stamp_format::Bytes bytes) -> Result<> {
+                         // A shutdown would otherwise wait for every queued merge.
+                         CURLEW_RETURN_IF_ERROR(check_not_cancelled());
                          data.start_writeback();
                          context_.outputs->set_output(job_.slice_index, data.get_data());
                          return data.append_bytes(bytes);

@@ -58,6 +58,27 @@ def test_slice_far_above_the_memory_limit_is_merged_within_it(tmp_path: Path) ->
     shutil.rmtree(tmp_path)
 
 
+def test_sigterm_cancels_a_running_merge(tmp_path: Path) -> None:
+    generate_sources(tmp_path, 80e6, "6s")
+    input_size = sum(path.stat().st_size for path in tmp_path.glob("hosts/*/*.stamps"))
+    link = tmp_path / "merge-output"
+
+    def link_output() -> bool:
+        for path in tmp_path.glob("output/.temporary/*"):
+            link.hardlink_to(path)
+            return True
+        return False
+
+    arguments = list_arguments(tmp_path, "--slice-length=6s", "--to", START_NS + 6 * 10**9)
+    with start_program("curlewctl", *arguments) as merger:
+        wait_until(link_output, "the output of the merge")
+        merger.terminate()
+        assert merger.wait(timeout=60) == 0
+    # The whole output is larger than the input.
+    assert link.stat().st_size < input_size
+    shutil.rmtree(tmp_path)
+
+
 @pytest.mark.parametrize("slow_count", [1, SOURCE_COUNT])
 def test_backlog_is_merged_once_although_sources_exceed_the_timeout(
     tmp_path: Path, slow_count: int
