@@ -3,6 +3,24 @@
 #include <algorithm>
 
 namespace curlew {
+namespace {
+
+/// In an overload a new slice always waits, and readers wait for the revisions of earlier ones.
+constexpr int kMaxPreferredTurnCount = 3;
+
+}  // namespace
+
+const std::multiset<std::int64_t>& MergeQueue::get_next_tickets() const {
+  const bool is_background_turn =
+      !background_tickets_.empty() &&
+      (new_tickets_.empty() || preferred_turn_count_ >= kMaxPreferredTurnCount);
+  return is_background_turn ? background_tickets_ : new_tickets_;
+}
+
+std::size_t MergeQueue::count_waiting_merges() {
+  const std::scoped_lock lock(mutex_);
+  return new_tickets_.size() + background_tickets_.size();
+}
 
 void MergeQueue::run_merge(const SliceJob& job, SliceRequest& request,
                            const std::function<void()>& merge) {
@@ -22,11 +40,13 @@ void MergeQueue::run_merge(const SliceJob& job, SliceRequest& request,
   const bool is_small = cost.segment_count <= 4;
 
   std::unique_lock lock(mutex_);
-  const auto ticket = tickets_.emplace(job.kind, job.slice_index);
+  const bool is_new = job.kind == JobKind::kNew;
+  std::multiset<std::int64_t>& tickets = is_new ? new_tickets_ : background_tickets_;
+  const auto ticket = tickets.insert(is_new ? job.slice_index : arrival_count_++);
   const auto has_memory = [&] { return used_memory_size_ + memory_size <= memory_size_; };
   // A long merge on a few threads must not stop one that could use all of them.
   const auto is_next = [&] {
-    return ticket == tickets_.begin() &&
+    return &tickets == &get_next_tickets() && ticket == tickets.begin() &&
            (used_thread_count_ == 0 ||
             (2 * (thread_count_ - used_thread_count_) >= max_thread_count && has_memory()));
   };
@@ -38,7 +58,12 @@ void MergeQueue::run_merge(const SliceJob& job, SliceRequest& request,
   request.thread_count =
       is_passing ? 1 : std::min(max_thread_count, thread_count_ - used_thread_count_);
   const int used_thread_count = is_passing ? 0 : request.thread_count;
-  tickets_.erase(ticket);
+  tickets.erase(ticket);
+  if (background_tickets_.empty() || (!is_new && !is_passing)) {
+    preferred_turn_count_ = 0;
+  } else if (!is_passing) {
+    ++preferred_turn_count_;
+  }
   has_passing_merge_ |= is_passing;
   used_thread_count_ += used_thread_count;
   used_memory_size_ += memory_size;

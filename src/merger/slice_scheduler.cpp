@@ -148,9 +148,10 @@ bool SliceScheduler::can_start_job(QueueKind kind) const {
   if (background_count >= options_.max_background_job_count) {
     return false;
   }
-  // Readers cannot use the new slices until the earlier ones are complete.
+  // Readers cannot use the new slices until the earlier ones are complete, and an overload can last
+  // for hours. MergeQueue limits these jobs' share of the threads.
   if (has_new_slices) {
-    return kind == QueueKind::kAwaited && queues_.count_running_jobs(kind) == 0;
+    return kind < QueueKind::kRepair && queues_.count_running_jobs(kind) == 0;
   }
   // Checks can last long, and a retry can time out, so each takes one job at most.
   if (kind == QueueKind::kRetry) {

@@ -10,7 +10,8 @@
 // reported is in a queue, is running, or waits for that source. A merger that starts without a
 // checkpoint checks all of its slices.
 //
-// Invariant: new slices go first. Copies have their own jobs, and the other queues take turns.
+// Invariant: new slices go first, but stop only the repairs. Copies have their own jobs, and the
+// other queues take turns.
 //
 // Invariant: a slice expires only by its age, according to both the system clock and the sources'
 // current watermarks.

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <future>
+#include <thread>
 
 namespace curlew {
 namespace {
@@ -45,6 +46,31 @@ TEST(MergeQueueTest, LetsSmallMergePassLargeOnes) {
     EXPECT_EQ(waiting_merge.wait_for(std::chrono::milliseconds{20}), std::future_status::timeout);
   });
   EXPECT_EQ(waiting_merge.get(), 4);
+}
+
+TEST(MergeQueueTest, GivesRevisionsAndChecksEveryFourthTurnInAnOverload) {
+  MergeQueue queue(1);
+  SliceRequest first_request = make_sized_request(100, 1'000'000);
+  std::vector<std::int64_t> merged_slices;
+  std::vector<std::jthread> threads;
+  const auto add_merge = [&](JobKind kind, std::int64_t slice) {
+    threads.emplace_back([&, kind, slice, request = first_request]() mutable {
+      queue.run_merge({.slice_index = slice, .kind = kind}, request,
+                      [&] { merged_slices.push_back(slice); });
+    });
+    while (queue.count_waiting_merges() < threads.size()) {
+      std::this_thread::yield();
+    }
+  };
+  queue.run_merge({}, first_request, [&] {
+    add_merge(JobKind::kCheck, 2);
+    add_merge(JobKind::kRevision, 1);
+    for (std::int64_t slice = 16; slice >= 10; --slice) {
+      add_merge(JobKind::kNew, slice);
+    }
+  });
+  threads.clear();
+  EXPECT_EQ(merged_slices, (std::vector<std::int64_t>{10, 11, 12, 2, 13, 14, 15, 1, 16}));
 }
 
 TEST(MergeQueueTest, RunsMergesOfManyFilesOneAtATime) {

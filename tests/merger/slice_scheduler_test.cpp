@@ -110,6 +110,23 @@ TEST(SliceSchedulerFairnessTest, RestartedMergerChecksEverySliceDespiteEndlessRe
   EXPECT_EQ(std::ssize(slices), kSliceCount);
 }
 
+TEST(SliceSchedulerFairnessTest, RevisesAndChecksWhileNewSlicesWait) {
+  SliceScheduler scheduler(
+      {.grid = {10}, .max_new_job_count = 1, .max_background_job_count = 4, .resumed_slice = 50},
+      1);
+  const SourceListing listing{.version = {1, 0}, .watermark_ns = 1000};
+  const SourceListing late{
+      .version = {1, 1}, .watermark_ns = 1000, .late_changes = {{1, {100, 200}}}};
+  scheduler.observe_source(0, &listing);
+  scheduler.advance_time(1000);
+  scheduler.observe_source(0, &late);
+  std::vector<JobKind> kinds;
+  while (const std::optional<SliceJob> job = scheduler.start_job()) {
+    kinds.push_back(job->kind);
+  }
+  EXPECT_THAT(kinds, testing::ElementsAre(JobKind::kNew, JobKind::kRevision, JobKind::kCheck));
+}
+
 TEST(SliceSchedulerDeferralTest, LaggingSourceDefersNoLateRevisionUntilItsSliceExpires) {
   constexpr std::int64_t kLagNs = 1200 * kTickNs;
   constexpr std::int64_t kLateTick = 100;
