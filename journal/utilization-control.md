@@ -25,7 +25,8 @@ The sample's 256 representatives are a noisier load, whose larger excursions mad
 A server's queue varies only the forward delay, so the ratio of forward to reverse matches falls with the load, and is 1 for symmetric jitter of any size.
 `UtilizationController` multiplies the rate by `1 + 0.05 (forward match - target x reverse match)`. The target ratio falls with the rate, which pulls the hosts' rates together.
 
-A server that stamps on arrival reports its waits, so after a full buffer the same controller counts the requests that waited for at most four service times.
+A server that stamps on arrival reports its waits, so for 30 minutes after a full buffer the same controller counts the requests that waited for at most four service times, or 250 us.
+The first version had neither that time limit nor the 250 us. A model tester showed that a real idle server's wake-ups then passed for load, and kept a host at a low rate for good. The simulator's constant service time had hidden that.
 
 Jitter of the forward direction alone looks like load. Three limits bound that cost:
 
@@ -55,7 +56,7 @@ Variants of that network, on seed 11, in minutes 15 to 30. Some rows are from in
 | 400 hosts at a load of 2, hours 1 to 3 | 33.8 | 92.3 |
 | 800 hosts: a crash of all; restarts over 10 minutes; lockstep | 72.3; 60.3; 33.6 | 89.4; 80.9; 77.0 |
 | 800 hosts: congestion; forward congestion | 29.0; 40.0 | 43.7; 61.6 |
-| Arrival timestamps, minutes 8 to 15: 50 us with buffers of 64; 4,096; 20 us with 1,000; 5 us with 4,096 | 65.6; 94.7; 54.7; 69.1 | 84.2; 100; 99.8; 95.3 |
+| Arrival timestamps, minutes 8 to 15: 50 us with buffers of 64; 4,096; 20 us with 1,000; 5 us with 4,096 | 65.6; 94.7; 54.7; 69.1 | 81.6; 100; 100; 95.3 |
 | Realistic network, bounds within 100 us: 800 hosts; a sample with 20 us | 10.5; 37.2 | 27.4; 39.2 |
 
 `storm` and `storm-realistic` have the same scores as before, with and without declarations and route floors: the controller needs a slow server or a full buffer.
@@ -85,5 +86,7 @@ Hosts that miss the growth of so short a buffer keep their rate, and the control
 | For reported waits, a growth threshold that rises with the gap, and no controller | A buffer of 20 ms stayed full: 63% against 85% for a million hosts. |
 | The controller, with the memory of a full buffer | Hosts without that memory kept their rate, and the others fell to one request in 32 s: 39% with a buffer of 64. |
 | Halving at frequent losses on a path of over 2 ms, for a full buffer that stamps on dequeue | Answers rose from 0 to 99% with a buffer of 64, and stayed at 0 with 4,096. It also sheds on a long lossy route, so it was left out. That bug is open. |
+
+In two of five seeds of `overload-1000000-arrival`, one server's buffer stays full, as all six did before. The cause is not found. Two guesses were wrong, which both assumed that those hosts never learn the service time.
 
 A 5 us server that stamps on dequeue has no controller, because jitter hides its queue. Its waits are harmless up to a load of 0.9, but its fleet still finds the capacity by exceeding it.

@@ -275,8 +275,9 @@ TEST_P(ReportedWaitTest, FullBufferKeepsTheRateLowUntilRequestsNoLongerWait) {
   for (int index = 0; index < 5; ++index) {
     add_waiting_reply(20ms, true);
   }
-  for (int index = 0; index < 2000; ++index) {
-    add_waiting_reply(index % 3 == 0 ? 100us : 0us);
+  const CounterTime end_time = now + 25min;
+  for (int index = 0; now < end_time; ++index) {
+    add_waiting_reply(index % 3 == 0 ? 400us : 0us);
     ASSERT_LE(get_rate(), 0.65) << index;
   }
   for (int index = 0; index < 300; ++index) {
@@ -287,6 +288,21 @@ TEST_P(ReportedWaitTest, FullBufferKeepsTheRateLowUntilRequestsNoLongerWait) {
   add_waiting_reply(400us);
   add_waiting_reply(15ms);
   EXPECT_EQ(get_rate(), 1.25);
+}
+
+TEST_P(ReportedWaitTest, JitterOfAnIdleServerDoesNotKeepTheRateLowAfterAFullBuffer) {
+  server_load = ServerLoad::kIdle;
+  for (const auto& [jitter, timeout] : {std::pair{100us, 20min}, std::pair{400us, 35min}}) {
+    for (int index = 0; index < 6; ++index) {
+      add_waiting_reply(20ms, true);
+    }
+    ASSERT_LT(get_rate(), 1);
+    const CounterTime deadline = now + timeout;
+    for (int index = 0; now < deadline; ++index) {
+      add_waiting_reply(index % 5 < 2 ? jitter : 0us);
+    }
+    EXPECT_EQ(get_rate(), 1.25) << jitter.count();
+  }
 }
 
 TEST_P(ReportedWaitTest, GrowingQueueShedsRegularPolls) {

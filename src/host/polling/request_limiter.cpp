@@ -45,7 +45,7 @@ constexpr double kRecentLossWeight = 1.0 / 8;
 /// A full buffer gives this many waits in a row that differ by at most this fraction.
 constexpr int kStandingWaitCount = 4;
 constexpr int kSteadyWaitDivisor = 16;
-/// How long a reported wait counts.
+/// How long a reported wait counts, and a full buffer: longer jitter would pass for load for good.
 constexpr Duration kServerMemory = 30min;
 /// A reported queue counts as full for this many replies after a loss. The clients of a full buffer
 /// then shed more than the excess, so that it drains.
@@ -53,8 +53,8 @@ constexpr int kLossMemoryReplyCount = 4;
 
 /// At the load that UtilizationController keeps, waits of this many service times are no overload.
 constexpr double kMaxControlledQueueLength = 8;
-/// A reported wait costs no accuracy, so its target only keeps the buffer from filling: a load of
-/// 0.75 to 0.9. A request matches if it waited for at most this many service times.
+/// A reported wait costs no accuracy, so its target only keeps the buffer from filling. A request
+/// matches if it waited for at most this many service times, or kMinReportedWait.
 constexpr int kMaxMatchedQueueLength = 4;
 constexpr double kReportedRelativeServiceTime = 1.5;
 
@@ -116,7 +116,8 @@ void RequestLimiter::update_rate(const ReplyTiming& reply, double demand, Durati
       reply.follows_loss ? kLossMemoryReplyCount : std::max(lossy_reply_count_ - 1, 0);
   if (gap < Duration::zero() && -gap > kMaxRequestInterval) [[unlikely]] {
     // The counter has jumped backward.
-    last_halving_time_ = jitter_end_time_ = pause_end_time_ = CounterTime::min();
+    last_halving_time_ = saturation_end_time_ = jitter_end_time_ = pause_end_time_ =
+        CounterTime::min();
   }
   const bool has_load_evidence =
       overloaded_reply_count_ > 0 || reply.server_load == ServerLoad::kBusy;
@@ -167,9 +168,9 @@ std::optional<DelayMatch> RequestLimiter::find_control_input(const ReplyTiming& 
   if (!utilization_controller_.is_active()) [[likely]] {
     return std::nullopt;
   }
-  if (is_wait_reported_) {
-    return DelayMatch{.is_forward_matched = reply.residence_time - service_time_ <=
-                                            kMaxMatchedQueueLength * service_time_,
+  if (reply.receive_time < saturation_end_time_) {
+    const Duration max_wait = std::max(kMaxMatchedQueueLength * service_time_, kMinReportedWait);
+    return DelayMatch{.is_forward_matched = reply.residence_time - service_time_ <= max_wait,
                       .is_reverse_matched = true,
                       .relative_service_time = kReportedRelativeServiceTime};
   }
@@ -201,9 +202,10 @@ void RequestLimiter::halve_rate(const ReplyTiming& reply, Duration poll_interval
       reply.receive_time,
       reply.send_time +
           round_to_duration(kMinGapShare * to_nanoseconds(poll_interval) / std::max(rate, 1.0)));
-  const bool is_active = utilization_controller_.is_active();
-  is_wait_reported_ = is_buffer_full || (is_wait_reported_ && is_active);
-  if (is_active || is_buffer_full ||
+  if (is_buffer_full) {
+    saturation_end_time_ = reply.receive_time + kServerMemory;
+  }
+  if (utilization_controller_.is_active() || is_buffer_full ||
       (rate < 1 && !utilization_controller_.is_load_below_target())) {
     utilization_controller_.activate(rate, std::min(min_rate, 1.0));
   }

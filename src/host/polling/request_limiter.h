@@ -92,8 +92,6 @@ class RequestLimiter {
   std::size_t reply_count_ = 0;
   /// Whether the last round trip grew by more than the threshold.
   bool has_grown_ = false;
-  /// Whether a full buffer activated `utilization_controller_`, which then uses residence times.
-  bool is_wait_reported_ = false;
   /// The number of further replies for which the last loss counts.
   int lossy_reply_count_ = 0;
   /// Moving average of the share of replies that follow a loss.
@@ -109,6 +107,8 @@ class RequestLimiter {
   int steady_wait_count_ = 0;
   /// Until then, the server counts as one that reports waits.
   CounterTime jitter_end_time_ = CounterTime::min();
+  /// Until then, `utilization_controller_` uses the reported waits, because the buffer was full.
+  CounterTime saturation_end_time_ = CounterTime::min();
 };
 
 }  // namespace curlew
