@@ -56,11 +56,13 @@ A killed merger was timed only on a machine with a load of 25 to 170, which shar
 | Million events a second | Takeover timeout | Survivor's load | p99 latency (s) |
 | --- | --- | --- | --- |
 | 60 | 1.5 s | 62% | 2.7 |
+| 80 | 1.5 s | 71 to 72% | 8.0; 6.6; 3.2 |
+| 80 | 3 s, alternating with those | 68 to 74% | 5.8; 5.8; 5.9 |
 | 88 | 1.5 s | 93%; 96%; overloaded | 7.0; 6.0; 34 |
 | 88 | 3 s | 85%; 97% | 6.0; 7.0 |
 
 These runs neither show the target of 5 s at 90%, nor separate the two timeouts. A survivor at 90% needs ten seconds for each second of backlog, so any loss of its cores adds to the latency.
-In three more runs with 3 s, the reader exited at a false gap, because it had read the dead merger's manifest. That is fixed in the reader.
+In three more runs at 88 million with 3 s, the reader exited at a false gap, because it had read the dead merger's manifest. That is fixed in the reader.
 
 ## What still depends on the stream's age
 
