@@ -98,16 +98,20 @@ Result<> StreamFollower::poll_changes() {
     return {};
   }
   // After a long pause of the caller, the statuses are as old as the prefetched manifests.
-  if (now > poll_time_ + kSliceRetryInterval) {
+  const bool has_paused = now > poll_time_ + kSliceRetryInterval;
+  if (has_paused) {
     changed_slices_.insert_range({next_slice_, std::min(next_slice_ + 1, window_end_)});
   }
-  poll_time_ =
-      now + std::max(kStatusPollInterval, std::ssize(merger_progress_) * kMinStatusRequestGap);
   if (now >= retry_time_ && (next_slice_ < slices_.end || !pending_slices_.empty())) {
     retry_time_ = now + kSliceRetryInterval;
     queue_retries();
   }
-  std::vector<MergerSet::Status> statuses = mergers_->poll_statuses(grid_);
+  // A poll returns the answers to the previous one, and after the last slice none may follow.
+  const std::vector<MergerSet::Status> statuses = has_paused && next_slice_ >= slices_.end
+                                                      ? mergers_->fetch_statuses(grid_)
+                                                      : mergers_->poll_statuses(grid_);
+  poll_time_ = SteadyClock::now() +
+               std::max(kStatusPollInterval, std::ssize(merger_progress_) * kMinStatusRequestGap);
   quorum_.observe_statuses(statuses, now);
   for (std::size_t index = 0; index < statuses.size(); ++index) {
     if (const MergerSet::Status& status = statuses[index]; status) {

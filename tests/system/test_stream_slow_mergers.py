@@ -10,6 +10,7 @@ import sys
 import threading
 import time
 from collections.abc import Iterator
+from functools import partial
 from pathlib import Path
 
 import curlew
@@ -61,6 +62,10 @@ def large_slice_output(stream: DirectoryStream) -> str:
     """Stores a first slice of over 4 MiB on both mergers, and returns its rows."""
     store_large_slice(stream, 800)
     return stream.merge_files()
+
+
+def has_new_status(stream: DirectoryStream, status: bytes) -> bool:
+    return (stream.directory / "merger0/status").read_bytes() != status
 
 
 def check_output(stream: DirectoryStream, expected: str, *merger_options: str) -> None:
@@ -272,6 +277,32 @@ def test_reader_takes_slices_that_expire_while_it_starts(stream: DirectoryStream
     with serve_merger(stream.directory / "copy") as server:
         server.split_body = expire_slices_before_manifest
         check_output(stream, stream.merge_files(), server.option)
+
+
+def test_reader_reports_a_revision_that_was_stored_while_its_output_blocked(
+    stream: DirectoryStream,
+) -> None:
+    stream.write_file("a/feed.stamps", [stream.start_ns + 10**8 + n * 1000 for n in range(50_000)])
+    stream.start_publishers()
+    stream.start_mergers()
+    wait_until(stream.list_merged_files, "the file")
+    with (
+        serve_merger(stream.directory / "merger0") as server,
+        start_program(
+            *("curlewctl", "follow", server.option, "--to", stream.start_ns + SLICE_NS),
+            stdout=subprocess.PIPE,
+        ) as reader,
+    ):
+        assert reader.stdout is not None and len(reader.stdout.read(1000)) == 1000
+        stream.write_file("a/late.stamps", [stream.start_ns + 10**7])
+        wait_until(lambda: len(stream.list_merged_files()) == 2, "the late file")
+        # A revision's manifest precedes the status that announces it, and a heartbeat follows that.
+        for _ in range(4):
+            status = (stream.directory / "merger0/status").read_bytes()
+            wait_until(partial(has_new_status, stream, status), "a heartbeat")
+        time.sleep(0.5)  # The reader trusts a status that is younger.
+        reader.stdout.read()
+        assert reader.wait(60) == 1
 
 
 def test_directory_that_blocks_stops_neither_a_reader_nor_a_peer(stream: DirectoryStream) -> None:
