@@ -59,9 +59,17 @@ SchedulerCheckpoint SliceScheduler::make_checkpoint() {
 
 void SliceScheduler::observe_stored_slices(std::int64_t begin_slice,
                                            std::span<const std::int64_t> stored_slices) {
+  const std::vector<std::uint32_t> unavailable_mergers = peers_.list_unavailable_mergers();
   for (std::int64_t slice = begin_slice; slice < unlocated_slices_.end; ++slice) {
-    if (peers_.is_preferred_holder(slice) && !std::ranges::binary_search(stored_slices, slice)) {
+    if (!is_holder(slice) || std::ranges::binary_search(stored_slices, slice)) {
+      continue;
+    }
+    if (peers_.is_preferred_holder(slice) || unavailable_mergers.empty()) {
       queues_.add_range(QueueKind::kCheck, {slice, slice + 1});
+      continue;
+    }
+    for (const std::uint32_t index : unavailable_mergers) {
+      queues_.add_range(get_repair_queue(index), {slice, slice + 1});
     }
   }
   unlocated_slices_.end = std::min(unlocated_slices_.end, begin_slice);

@@ -274,6 +274,18 @@ TEST(SliceSchedulerCheckpointTest, ResumedRunAnnouncesEverySliceThatItMayHaveSto
   EXPECT_LT(slices.count_slices(), 400);
 }
 
+TEST(SliceSchedulerCheckpointTest, ResumedRunRestoresAMissingSliceThatItHoldsForADeadPeer) {
+  // Mergers 1 and 2 are its preferred holders.
+  constexpr std::int64_t kMissingSlice = 1;
+  SliceScheduler scheduler(
+      {.grid = {10}, .slices = {0, 6}, .merger_count = 3, .rechecked_slice_count = 0}, 0);
+  scheduler.resume_run({.slices = {0, 6}, .peers = {{}, {}, {.is_available = false}}});
+  scheduler.advance_time(1000);
+  ASSERT_FALSE(scheduler.get_peers().is_preferred_holder(kMissingSlice));
+  scheduler.observe_stored_slices(0, std::array<std::int64_t, 5>{0, 2, 3, 4, 5});
+  EXPECT_EQ(scheduler.start_job().value_or(SliceJob{}).slice_index, kMissingSlice);
+}
+
 TEST(SliceSchedulerCopyTest, SliceCountsAsQueuedWhileItRunsOrAwaitsItsRetry) {
   SliceScheduler scheduler({.grid = {10}, .slices = {0, 1}, .resumed_slice = 1}, 0);
   scheduler.advance_time(1000);
