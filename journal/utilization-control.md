@@ -27,6 +27,7 @@ A server's queue varies only the forward delay, so the ratio of forward to rever
 
 A server that stamps on arrival reports its waits, so for 30 minutes after a full buffer the same controller counts the requests that waited for at most four service times, or 250 us.
 The first version had neither that time limit nor the 250 us. A model tester showed that a real idle server's wake-ups then passed for load, and kept a host at a low rate for good. The simulator's constant service time had hidden that.
+The time limit lets the buffers fill again: over 70 minutes a million hosts have 74% of their bounds within 50 us, against 98.5% without the limit and about 65% before.
 
 Jitter of the forward direction alone looks like load. Three limits bound that cost:
 
@@ -60,6 +61,9 @@ Variants of that network, on seed 11, in minutes 15 to 30. Some rows are from in
 | Realistic network, bounds within 100 us: 800 hosts; a sample with 20 us | 10.5; 37.2 | 27.4; 39.2 |
 
 `storm` and `storm-realistic` have the same scores as before, with and without declarations and route floors: the controller needs a slow server or a full buffer.
+
+In 200 random scenarios with 5 us servers, the mean scores are equal to four digits. Of 3,000 swarm scenarios 16 fail, and 15 of those failed before. The other has four answers that liars widened, as 12 of those do.
+Behind the kernel network's upload, three short runs on a saturated machine had 73, 90 and 100% within 50 us, against 79, 90 and 92% before. With both directions loaded, both builds had 100%. After a start in the upload it was 88 against 99%, in one run each.
 
 ## Costs
 
