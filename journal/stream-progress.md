@@ -70,4 +70,5 @@ In three more runs at 88 million with 3 s, the reader exited at a false gap, bec
 - An edit of the hosts' lines, a rollback, another number of mergers or copies, and a peer without a checkpoint cause a check of all slices. A new index causes one of the time that it covers.
 - While a peer is down, one job restores its copies.
 
-A restart no longer finds a damaged manifest or a truncated file that is older than 128 slices. Deleting `.checkpoint` does.
+At first a restart no longer found a damaged manifest or a truncated file that was older than 128 slices, which left such a slice with one copy.
+A scrub now reads 50 manifests a second after each start, which takes under 7 hours for a week, and nothing waits for it (`test_running_merger_repairs_a_truncated_old_slice`).

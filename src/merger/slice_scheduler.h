@@ -42,6 +42,10 @@ class SliceScheduler {
   /// Reports which of the unlocated slices from `begin_slice` on have their files. It is sorted.
   void observe_stored_slices(std::int64_t begin_slice, std::span<const std::int64_t> stored_slices);
 
+  void request_check(std::int64_t slice) {
+    queues_.add_range(QueueKind::kCheck, {slice, slice + 1});
+  }
+
   /// Gives the following jobs `table`. After an edit, all slices are checked.
   void set_table(std::shared_ptr<const SourceTable> table, bool has_new_edit);
   void set_source_end(std::size_t source_index, std::int64_t end_ns) {

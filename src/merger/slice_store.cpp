@@ -259,6 +259,10 @@ Result<std::optional<SliceManifest>> SliceStore::read_manifest(std::int64_t slic
   return read_with_data(slice_index, path);
 }
 
+bool SliceStore::is_slice_damaged(std::int64_t slice_index) const {
+  return !read_with_data(slice_index, directory_ / get_manifest_name(slice_index));
+}
+
 Result<TemporaryData> SliceStore::create_temporary_data() const {
   return TemporaryData::create_file(directory_ / kTemporaryDirectoryName);
 }

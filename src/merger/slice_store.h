@@ -76,6 +76,9 @@ class SliceStore {
   /// Finishes an interrupted store_revision(). A damaged manifest, or one that lacks a file, is an
   /// input error.
   [[nodiscard]] Result<std::optional<SliceManifest>> read_manifest(std::int64_t slice_index) const;
+  /// Returns whether the manifest is unreadable, or a data file has another size. It writes
+  /// nothing, so it may run beside the slice's job, which can cause a false positive.
+  [[nodiscard]] bool is_slice_damaged(std::int64_t slice_index) const;
 
   [[nodiscard]] Result<TemporaryData> create_temporary_data() const;
   /// `new_files` are those of the manifest that it does not keep from the local revision. Replaced

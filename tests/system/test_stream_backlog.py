@@ -137,6 +137,25 @@ def test_restart_reads_no_old_manifest_unless_its_directory_is_a_copy(tmp_path: 
     assert damaged.read_bytes() != b"damaged"
 
 
+@pytest.mark.parametrize("suffix", ["manifest", "slice"])
+def test_running_merger_repairs_a_truncated_old_slice(tmp_path: Path, suffix: str) -> None:
+    generate_sources(tmp_path, 1000, "3s")
+    arguments = list_arguments(tmp_path, "--slice-length=10ms", "--to", START_NS + 3 * 10**9)
+    assert run_program("curlewctl", *arguments, timeout=120).returncode == 0
+    manifest_path = min(tmp_path.glob("output/slices/*/*.manifest"))
+    (path,) = manifest_path.parent.glob(f"{manifest_path.stem}.*{suffix}")
+    path.write_bytes(path.read_bytes()[:20])
+    old_manifest = manifest_path.read_bytes()
+    with start_program("curlewctl", *list_arguments(tmp_path)):
+        wait_until(lambda: manifest_path.read_bytes() != old_manifest, "a new revision")
+    result = run_program(
+        *("curlewctl", "follow", "--merger", tmp_path / "output"),
+        *("--from", START_NS, "--to", START_NS + 10_000_000),
+    )
+    assert result.returncode == 0, result.stderr
+    assert len(result.stdout.splitlines()) > 1
+
+
 def test_retention_deletes_slices_and_the_reader_says_so(tmp_path: Path) -> None:
     generate_sources(tmp_path, 1000, "1s")
     arguments = list_arguments(tmp_path, "--slice-length=10ms", "--to", START_NS + 20_000_000)
