@@ -1,12 +1,12 @@
 #include "stream/merged_output.h"
 
-#include <tbb/info.h>
 #include <tbb/parallel_pipeline.h>
-#include <tbb/task_arena.h>
 
 #include <algorithm>
 #include <array>
 #include <atomic>
+
+#include "stream/thread_arena.h"
 
 namespace curlew {
 namespace {
@@ -52,7 +52,7 @@ Result<> write_merged_events(StampMerger& merger, const BatchEncoder& encode_bat
     slot->batch = {};
   };
   using enum tbb::filter_mode;
-  tbb::task_arena(std::min(max_thread_count, tbb::info::default_concurrency())).execute([&] {
+  make_thread_arena(max_thread_count).execute([&] {
     tbb::parallel_pipeline(
         kPipelineDepth, tbb::make_filter<void, PipelineSlot*>(serial_in_order, read_slot) &
                             tbb::make_filter<PipelineSlot*, PipelineSlot*>(parallel, encode_slot) &

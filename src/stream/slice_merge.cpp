@@ -1,8 +1,5 @@
 #include "stream/slice_merge.h"
 
-#include <tbb/info.h>
-#include <tbb/task_arena.h>
-
 #include <algorithm>
 
 #include "stream/block_range.h"
@@ -10,6 +7,7 @@
 #include "stream/slice_revision.h"
 #include "stream/slice_writer.h"
 #include "stream/stamp_merger.h"
+#include "stream/thread_arena.h"
 
 namespace curlew {
 namespace {
@@ -148,9 +146,9 @@ Result<SliceResult> merge_slice(const SliceRequest& request, const ByteWriteFunc
     }
     return write_bytes(bytes);
   };
-  // TBB prints a warning for an arena with more threads than cores.
-  return tbb::task_arena(std::clamp(request.thread_count, 1, tbb::info::default_concurrency()))
-      .execute([&] { return merge_slice_files(request, files, write_and_count); });
+  return make_thread_arena(request.thread_count).execute([&] {
+    return merge_slice_files(request, files, write_and_count);
+  });
 }
 
 MergeCost estimate_merge_cost(const SliceRequest& request) {

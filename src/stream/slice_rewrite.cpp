@@ -1,12 +1,12 @@
 #include "stream/slice_rewrite.h"
 
 #include <tbb/parallel_pipeline.h>
-#include <tbb/task_arena.h>
 
 #include <algorithm>
 #include <atomic>
 
 #include "stream/slice_writer.h"
+#include "stream/thread_arena.h"
 
 namespace curlew {
 namespace {
@@ -173,7 +173,7 @@ Result<RewriteResult> rewrite_slice(const SliceReader& reader, int thread_count,
     }
   };
   using enum tbb::filter_mode;
-  tbb::task_arena(thread_count).execute([&] {
+  make_thread_arena(thread_count).execute([&] {
     tbb::parallel_pipeline(
         thread_count,
         tbb::make_filter<void, std::size_t>(serial_in_order, start_part) &
