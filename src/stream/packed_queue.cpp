@@ -1,6 +1,7 @@
 #include "stream/packed_queue.h"
 
 #include <algorithm>
+#include <bit>
 #include <optional>
 #include <utility>
 
@@ -11,7 +12,9 @@ namespace {
 
 using stamp_format::PackedEvents;
 
-constexpr std::size_t kMaxSmallBlockEventCount = 128;
+constexpr std::size_t kMaxSmallBlockEventCount = 512;
+/// A larger block with a constant step of its identifiers does not repay identifier words.
+constexpr std::size_t kMaxWidenedBlockEventCount = 128;
 /// A chunk's memory is freed only with its last event.
 constexpr std::size_t kMaxExtendedChunkEventCount = 1024;
 
@@ -72,29 +75,57 @@ void pack_prefix(std::span<const StampedEvent> events, PackedEvents& packed) {
   }
 }
 
-/// `events` is not empty. It gets identifier words if `event_id` does not continue its step.
-void append_packed_event(std::uint64_t word, std::uint64_t event_id, PackedEvents& events) {
-  auto& words = events.words;
-  if (!events.has_id_words && words.size() == 1) {
-    events.id_step = event_id - events.first_id;
+/// Returns what moves the first words of `source`, which is not empty, to the base of `target`, or
+/// std::nullopt if one of them would leave its range.
+std::optional<std::uint64_t> find_word_offset(const PackedEvents& source,
+                                              const PackedEvents::Base& target) {
+  constexpr std::uint64_t kMinOffset = PackedEvents::kMinOffset;
+  const std::uint64_t time = source.base.time_ns - target.time_ns;
+  const std::uint64_t earliest = source.base.earliest_distance_ns - target.earliest_distance_ns;
+  const std::uint64_t latest = source.base.latest_distance_ns - target.latest_distance_ns;
+  const std::uint64_t last_word = *source.get_words(source.get_count() - 1);
+  // Within these limits, no field carries into its neighbor.
+  if (time > PackedEvents::kTimeMask - (last_word & PackedEvents::kTimeMask) ||
+      ((earliest + kMinOffset) | (latest + kMinOffset)) >= 2 * kMinOffset) {
+    return std::nullopt;
   }
-  if (!events.has_id_words && event_id != events.get_event_id(words.size())) {
-    words.resize(2 * words.size());
-    for (std::size_t index = words.size() / 2; index-- > 0;) {
-      words[2 * index + 1] = events.get_event_id(index);
-      words[2 * index] = words[index];
+  const std::uint64_t offset =
+      time + (earliest << PackedEvents::kEarliestShift) + (latest << PackedEvents::kLatestShift);
+  // A distance is in its range if its two highest bits differ.
+  constexpr std::uint64_t kRangeBits =
+      kMinOffset << PackedEvents::kEarliestShift | kMinOffset << PackedEvents::kLatestShift;
+  std::uint64_t range_bits = kRangeBits;
+  const auto check_words = [&](std::size_t stride) __attribute__((always_inline)) {
+    for (std::size_t index = 0; index < source.words.size(); index += stride) {
+      const std::uint64_t word = source.words[index] + offset;
+      range_bits &= word ^ word >> 1;
     }
-    events.has_id_words = true;
+  };
+  source.has_id_words ? check_words(2) : check_words(1);
+  return range_bits == kRangeBits ? std::optional{offset} : std::nullopt;
+}
+
+void add_id_words(PackedEvents& events) {
+  auto& words = events.words;
+  words.resize(2 * words.size());
+  for (std::size_t index = words.size() / 2; index-- > 0;) {
+    words[2 * index + 1] = events.get_event_id(index);
+    words[2 * index] = words[index];
   }
-  if (words.size() == words.capacity()) {
-    // Each allocation takes the pool's lock.
-    words.reserve(
-        std::min(4 * words.size(), kMaxExtendedChunkEventCount << (events.has_id_words ? 1 : 0)));
+  events.has_id_words = true;
+}
+
+/// Appends `count` uninitialized events, and returns their words.
+std::uint64_t* append_words(PackedEvents& events, std::size_t count) {
+  auto& words = events.words;
+  const unsigned shift = events.has_id_words ? 1 : 0;
+  const std::size_t size = words.size() + (count << shift);
+  if (size > words.capacity()) {
+    // Each allocation takes the pool's lock, and the pool's sizes are powers of two.
+    words.reserve(std::min(std::bit_ceil(2 * size), kMaxExtendedChunkEventCount << shift));
   }
-  words.push_back(word);
-  if (events.has_id_words) {
-    words.push_back(event_id);
-  }
+  words.resize(size);
+  return &words[size - (count << shift)];
 }
 
 }  // namespace
@@ -123,32 +154,51 @@ std::size_t EventRun::skip_events_until(std::int64_t max_time_ns) {
   return first;
 }
 
-std::size_t PackedQueue::extend_last_chunk(std::size_t begin_index, std::size_t end_index) {
+bool PackedQueue::extend_last_chunk(std::size_t begin_index, std::size_t end_index) {
   if (chunks_.empty()) {
-    return 0;
+    return false;
   }
   auto& [end_number, number_offset, events] = chunks_.back();
+  const std::size_t count = end_index - begin_index;
   if (end_number - number_offset != events.get_count() ||
-      events.get_count() + end_index - begin_index > kMaxExtendedChunkEventCount) {
-    return 0;
+      events.get_count() + count > kMaxExtendedChunkEventCount) {
+    return false;
   }
-  std::size_t index = begin_index;
-  for (; index < end_index; ++index) {
-    const std::optional<std::uint64_t> word = pack_stamp(staged_.get_stamp(index), events.base);
-    if (!word) {
-      break;
+  const std::uint64_t first_id = staged_.get_event_id(begin_index);
+  if (events.words.size() == 1) {
+    events.id_step = first_id - events.first_id;
+  }
+  const bool continues_step = !events.has_id_words && !staged_.has_id_words &&
+                              first_id == events.get_event_id(events.get_count()) &&
+                              (count == 1 || staged_.id_step == events.id_step);
+  const std::optional<std::uint64_t> offset =
+      continues_step || staged_.has_id_words || count <= kMaxWidenedBlockEventCount
+          ? find_word_offset(staged_, events.base)
+          : std::nullopt;
+  if (!offset) {
+    return false;
+  }
+  if (continues_step) {
+    std::ranges::transform(std::span(staged_.words).subspan(begin_index, count),
+                           append_words(events, count),
+                           [offset = *offset](std::uint64_t word) { return word + offset; });
+  } else {
+    if (!events.has_id_words) {
+      add_id_words(events);
     }
-    append_packed_event(*word | (*staged_.get_words(index) & PackedEvents::kUncertainBit),
-                        staged_.get_event_id(index), events);
+    std::uint64_t* words = append_words(events, count);
+    for (std::size_t index = begin_index; index < end_index; ++index) {
+      *words++ = *staged_.get_words(index) + *offset;
+      *words++ = staged_.get_event_id(index);
+    }
   }
-  end_number = end_number_ += index - begin_index;
-  return index - begin_index;
+  end_number = end_number_ += count;
+  return true;
 }
 
 void PackedQueue::push_staged_events(std::size_t begin_index, std::size_t end_index) {
   const bool is_small = staged_.get_count() <= kMaxSmallBlockEventCount;
-  begin_index += is_small ? extend_last_chunk(begin_index, end_index) : 0;
-  if (begin_index < end_index) {
+  if (begin_index < end_index && !(is_small && extend_last_chunk(begin_index, end_index))) {
     const std::size_t number_offset = end_number_ - begin_index;
     end_number_ += end_index - begin_index;
     chunks_.push_back({end_number_, number_offset, std::move(staged_)});

@@ -72,8 +72,8 @@ class PackedQueue {
   };
 
   [[nodiscard]] const Chunk& find_chunk(std::size_t number) const;
-  /// Copies a prefix of the staged events in [begin_index, end_index), and returns its size.
-  [[nodiscard]] std::size_t extend_last_chunk(std::size_t begin_index, std::size_t end_index);
+  /// Copies the staged events in [begin_index, end_index), or returns false if they do not fit.
+  [[nodiscard]] bool extend_last_chunk(std::size_t begin_index, std::size_t end_index);
 
   stamp_format::PackedEvents staged_;  ///< Keeps at most a small block's memory between pushes.
   std::vector<Chunk> chunks_;

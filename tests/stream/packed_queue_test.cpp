@@ -75,5 +75,25 @@ TEST(PackedQueueTest, JoinsSmallBlocksIntoOneRun) {
   EXPECT_EQ(run.id_step, 2U);
 }
 
+TEST(PackedQueueTest, JoinsMediumBlocksOnlyIfTheirIdentifiersContinue) {
+  constexpr std::size_t kBlockEventCount = 200;
+  PackedQueue queue(*std::pmr::new_delete_resource());
+  std::int64_t time_ns = 0;
+  for (std::uint64_t event_id : {0, 200, 400, 601}) {
+    std::vector<StampedEvent> block(kBlockEventCount);
+    for (StampedEvent& event : block) {
+      time_ns += 100'000;
+      event = {.stamp = {time_ns, time_ns - 9000, time_ns + 9000},
+               .payload = event_id++,
+               .is_synchronized = true};
+    }
+    ASSERT_EQ(queue.push_events(block), kBlockEventCount);
+  }
+  const EventRun run = queue.get_run(0, queue.get_count());
+  EXPECT_EQ(run.get_count(), 3 * kBlockEventCount);
+  EXPECT_EQ(run.layout, EventRun::Layout::kPacked);
+  EXPECT_EQ(queue.get_run(run.get_count(), queue.get_count()).next_id, 601U);
+}
+
 }  // namespace
 }  // namespace curlew
