@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <deque>
 #include <map>
+#include <thread>
 
 #include "stamp_source/source_call.h"
 #include "stamp_source/source_client.h"
@@ -79,6 +80,15 @@ class ConcurrentSourceSet final : public SourceSet {
         memory_budget_(options.max_range_memory_size),
         work_(source_count),
         pool_(std::max<std::size_t>(options.thread_count, 1)) {}
+
+  ~ConcurrentSourceSet() override {
+    // Closing a TLS connection takes about 80 us, so the clients close theirs concurrently.
+    std::vector<std::jthread> threads;
+    threads.reserve(clients_.size());
+    for (std::unique_ptr<HttpClient>& client : clients_) {
+      threads.emplace_back([&client] { client.reset(); });
+    }
+  }
 
   Result<> add_sources(const std::vector<std::string>& locations, const SourceSetOptions& options) {
     const std::size_t thread_count = std::max<std::size_t>(options.thread_count, 1);
