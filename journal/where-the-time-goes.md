@@ -1,6 +1,6 @@
 # Where the time goes
 
-The main job is a live run of 40,000 daemons. It ran four times on a cluster. The [last run](#the-fourth-table) was valid, on 640 cores. The target of 320 cores was missed.
+The main job is a live run of 40,000 daemons. It ran six times on a cluster. The [last run](#the-sixth-table) was valid on 320 cores, of which it used 111.
 
 ## The question for a cluster
 
@@ -148,17 +148,102 @@ The hand-over explains 0.3 of that one point. The rest is probably the replies' 
 
 One store lost its power 270 s into the run. It was meant to return, but the same power loss had emptied a file of the start script. The other two had all 9,760 acknowledged batches, also after their own power loss.
 
+## Changes before the fifth run
+
+A daemon woke 38 times a second, for 16 NTP requests: at each poll, at each of a pair's two replies, and at each PTP Sync. A wake-up took 47 us, with a flat profile of cache misses.
+The figures are cores of one shard, from each thread's CPU time, on 8 cores of a machine with a load of 25 to 160. Totals vary by about 10% between runs, and variants within one run by 3%.
+
+| Change | Gain by itself |
+| --- | --- |
+| A reply waits for the daemon's next timer, for at most 187 ms | With 500 hosts, the daemons went from 0.87 to 0.57 cores, and from 22,000 to 9,100 wake-ups a second. The total went from 1.60 to 1.28. |
+| A tick of 20 ms instead of 10 | 1.28 to 1.17 in total |
+| Emulators share a thread for each 100 hosts | Not measured alone. With the previous rows, the bench's wake-ups fell from 9,600 to 4,400 a second. |
+| A timer slack of 12 ms instead of 2 | 6% of a daemon's time |
+| The counter table remembers its piece, and divides in 64 bits | The bench went from 0.97 to 0.83 cores, but the servers, which it does not affect, fell by 11% too. |
+| The queues run the warmup's background load before the run's clock starts | The worst packet of a quiet run was 0.26 s late instead of 0.9 s. With shared threads and without this, it was 3.2 s, and the run invalid. |
+| Not kept: a reply waits for at most 60 ms | 0.69 cores instead of 0.57, without a measurable loss of accuracy |
+| Not kept: at least 50 ms between two wake-ups; prefetching the host's state; a heap on huge pages | 8%, 4% and 1% of a daemon's time. The first changes the poll schedule, and the others are near the noise. |
+| Not built: epoll for the three fixed descriptors | Registering and scanning all descriptors is now 5% of a daemon's time. |
+
+| 1,000 hosts for 45 s, alternately, seeds 8301 to 8303 | 45846d31 | 0cd2d07a |
+| --- | --- | --- |
+| All cores | 2.88, 2.70, 3.07 | 2.16, 2.39, 1.99 |
+| The daemons' main threads | 1.57, 1.47, 1.74 | 1.04, 1.17, 0.95 |
+| Their wake-ups a second | 37,400, 35,200, 38,200 | 14,500, 15,200, 14,200 |
+| NTP requests (thousands) | 759, 745, 745 | 748, 745, 744 |
+| Median bound (us) | 72.1, 72.1, 73.1 | 73.1, 74.4, 74.4 |
+| Bounds within 50 us (%) | 16.2, 15.4, 14.2 | 12.7, 12.9, 10.4 |
+
+**On one machine the gain is a quarter, and not a half.** That machine never idles, so a wake-up there has no exit from an idle state.
+
+**The wait costs accuracy.** It changes no timestamp, but the host learns of an exchange about 0.1 s later, while its bound grows by 6 us a second. Three sites have bounds near 50 us, so that share is sensitive.
+It fell by 2.5 to 3.8 points in the short runs above. In one run of 10 minutes with 500 hosts, it was 19.6% with the wait, 20.7% without, and 20.7% simulated. The median bound was 0.8 us wider, and there were 1.7% fewer NTP requests.
+Fleets of under 500 hosts therefore do not wait. Nor do the relays, whose delay would add to their hosts'.
+
+Two things had to change with it:
+
+- The tunnel took any request within 2 ms of a read for a follow-up. Now every poll comes just after a read, so the daemon says which request is one.
+- A PTP Sync overtook the response to a follow-up, so both requests of a pair gave an exchange, and hosts sent 8 to 20% fewer `Delay_Req` messages. The tunnel now restores the modelled order, which raised their number by 5 to 11% in one run.
+
+**`curlewd` gains nothing.** Its replies cannot wait: the conversion of a kernel timestamp has a margin for slews that grows with the timestamp's age, and a follow-up must leave at once.
+Its transports declare no read delay, and its system calls are unchanged. In `benchmarks/kernel_network/run.sh --hosts 3 --warmup 60 --duration 90 idle`, with seeds 1 to 3,
+its median bound was 7.1, 7.2 and 9.1 us, against 7.0, 7.3 and 9.1 before. The median error was 0.6, 0.6 and 0.9 us, against 0.7, 0.6 and 0.9.
+
 ## The fifth question for a cluster
 
-A shard of 1,000 hosts now takes 2.1 of 8 cores on one machine, against 3.3. That is what a shard of 500 hosts took before (2.2), with which the fourth run was valid.
+A shard of 1,000 hosts now takes 2.1 of 8 cores on one machine. That is what a shard of 500 hosts took before (2.2), with which the fourth run was valid.
 Is the run of 40,000 valid on 40 machines of 8 cores, with shares within two points of `simulate`, and how many cores does it use?
+
+## The fifth table
+
+Seed 8201, at 0cd2d07a, on 40 machines that were not selected. The 16 with a server had 880 hosts, and the others 1,080. The three stores had machines of their own, with 4 cores each.
+
+**The run took 806 s against about 690 s, and was invalid.**
+
+| Phase | Limit | Finished at: half, 90%, last (s) | Share of the cores up to the 90% | Why the last were last |
+| --- | --- | --- | --- | --- |
+| Warmup | 24 s: 7,800 core-seconds | 37, 87, 97 | Computing 29%, stolen 14%, waiting for other shards 57% | Slow or stolen cores |
+| Hand-over and scored run | 664 s; 48 cores | 771, 776, 781 | Computing 15%, kernel and sending 21%, stolen 22%, disk 2%, idle 40%. That is 115 cores. | |
+| One reply | No added delay | | | 7.2 million were over 1 s late, and the worst 15 s. Five shards and one shard's relays passed the limit of 1%, with up to 9.6%. |
+| Reading the score | About 5 s | 796, 802, 806 | Computing 3%, kernel and sending 2%, stolen 3%, waiting for the stores 91% | |
+
+Nine times as many packets as reads were late, so the emulators were starved, and not the daemons. At nice 19, the 135 daemons of a core still weigh twice as much as one thread.
+The run also reported a timer that was 429 s late. No host lacked answers for that long, so the new check had probably failed to date a counter value. It now takes any changed value for an event.
+
+## The sixth table
+
+Seed 8202, on the same machines, with two changes that were not measured apart. The emulators raise their priority by ten levels. The machines got 592 to 1,381 hosts, by their busy and stolen time in the fifth run.
+
+**The run took 851 s against about 690 s, and was valid.**
+
+| Phase | Limit | Finished at: half, 90%, last (s) | Share of the cores up to the 90% | Why the last were last |
+| --- | --- | --- | --- | --- |
+| Warmup | 24 s | 36, 78, 148 | Computing 31%, stolen 16%, waiting for other shards 53% | Slow or stolen cores. The first shards waited for about 2 minutes, with `--start-timeout 4m`. |
+| Hand-over and scored run | 666 s; 50 cores for 835,000 NTP exchanges a second | 821, 824, 827 | Computing 15%, kernel and sending 19%, stolen 18%, disk 2%, idle 46%. That is 111 cores, 2.2 times the limit. | |
+| One reply | No added delay | | | 603,000 were over 1 s late, about 0.06%, and the worst 3.4 s. The worst read was 4.4 s late. Twelve machines had over half of their cores stolen for 30 s. |
+| Reading the score | About 5 s | 839, 849, 851 | Computing 3%, kernel and sending 2%, stolen 1%, waiting for the stores 93% | |
+
+The 111 cores are half of the fourth run's 222, but those were other machines, and twice as many shards. With the stolen time, the figures are 168 and 269. The old code did not run on these machines.
+The processes' own CPU times, whose sum exceeds the busy time of `/proc/stat`, were 72 cores for the daemons, 59 for the benches, 7 for the servers and 7 for the machines' tunnels.
+
+| Share of the requests (%) | Live, 40,000 hosts | `simulate`, 4,000 hosts |
+| --- | --- | --- |
+| Within 50 us | 99.55 | 99.56 |
+| Bound within 100 us | 60.7 | 60.2 |
+| Bound within 50 us | 19.6 | 21.2 |
+| The same, refined | 36.9 | 34.1 |
+
+The last misses the target of two points, with the live share the higher one. The cause is not known; the run of 500 hosts without a wait had the same sign. Every promise held, and none of 96 billion stamps went backward.
+The hosts raised 715 `quorum_lost` alarms, and the tenth as many simulated ones 70. A rebooted host reached 50 us after 0.19 s in the median, against 0.05 s simulated.
 
 ## What stands in the way
 
-- **Wake-ups.** A daemon wakes about twice for each exchange, and each wake-up takes 80 to 100 us, with a flat profile of cold caches. Sending a reply and waking its daemon costs the emulator another 17 us.
-  Fewer wake-ups need replies that wait for the daemon's next timer, which would change the poll rates that the run is meant to measure.
-- **Each shard's fixed cost.** Its two stamping hosts take 0.5 cores, and it runs all relays and an emulator for every server. Twice as many shards therefore used up the 15% that each had saved.
+- **Cold caches.** A daemon still wakes at each of its 14 to 20 timers a second, and takes about 70 us for each. In that time, its own code and libraries are 60%, `ppoll` 17%, receiving 11% and sending 9%, and no function exceeds 7%.
+  Fewer timers need a poll schedule in which the servers' extra polls coincide. That would help `curlewd` too.
+- **A datagram for each packet.** Sending and receiving in the tunnel are 0.4 of a shard's 2.1 cores. One socket and one bundle for each wake-up might halve that, but a daemon would no longer have a real socket for each server.
+- **Each shard's fixed cost.** Its two stamping hosts take about 0.35 cores, half of it in `clock_gettime`. It also runs all relays.
 - **Stolen cores.** In each run some machines lost 60% of their cores, and a shard cannot move a running daemon. One late shard makes the run invalid, so the mean load must stay under about half.
+  They also make the warmup's tail, which is 110 of the 160 s over the limit.
 - **Every shard reads the whole score.** The bytes grow with the square of the shard count. A stored sum for each shard would remove that, but is a new format.
-- **The server queues differ, and the cause is not known.** The largest swell of a queue was 1.1 live and 41 simulated. A simulated sample has waits of milliseconds while two PTP servers serve TAI, and the live run has none.
+- **The server queues differ, and the cause is not known.** The largest swell of a queue was 1.1 live and 41 to 320 simulated. A simulated sample has waits of milliseconds while two PTP servers serve TAI, and the live run has none.
   Both draw most of a queue's load from background hosts. In a live run, a pair's second request also bypasses the queue, because it arrives out of order.
