@@ -26,11 +26,9 @@ Otherwise the old sequential rewrite runs. A layer that supersedes a whole file 
 
 | Option | Result |
 | --- | --- |
-| Always verify it, as before | 0.37 s for 800 million events from memory, against 0.06 s for the rest of the revision; from a disk, the time to read 1.5 GB |
+| Always verify it, as before | Chosen. 0.37 s on each copy for 800 million events from memory, against 0.06 s for the rest of the revision; from a disk, the time to read 1.5 GB |
 | Never | A single damaged copy would no longer be recomputed while the hosts still have the files. |
-| Omit it only above 8 MiB, and if a peer lists the same file | Chosen. The revision does not touch the file, so it has as many intact copies as before. Any error while reading it repeats the job with verification. |
-
-This gives up one chance repair: a revision no longer finds damage in the unread part of a large file with two copies. A slice that is never revised has never had that repair.
+| Omit it only above 8 MiB, and if a peer lists the same file | The first version. It [lost events](bug-revision-keeps-damaged-base.md). The tables below were measured with it. |
 
 ## A lost layer
 

@@ -13,8 +13,6 @@
 namespace curlew {
 namespace {
 
-constexpr std::uint64_t kMaxAlwaysVerifiedSize = std::uint64_t{8} << 20;
-
 SourceFileKey identify_file(const SliceSource& file) {
   return {file.source.substr(0, file.source.find('/')),
           {file.header.writer_id, file.header.file_index}};
@@ -82,43 +80,20 @@ Result<RevisionList> SliceBuilder::fetch_revisions() {
     list.revisions.insert(list.revisions.begin(),
                           {context_.merger_index, true, std::move(**manifest)});
   }
-  local_ids_.clear();
-  peer_ids_.clear();
-  for (const StoredRevision& revision : list.revisions) {
-    for (const SliceData& data : revision.manifest.list_data_files()) {
-      (revision.is_local ? local_ids_ : peer_ids_).insert(data.id);
-    }
-  }
-  if (list.lost_manifest) {
-    verifies_all_files_ = true;
-    for (const SliceData& data : list.lost_manifest->list_data_files()) {
-      local_ids_.insert(data.id);
-    }
-  }
   has_revision_ = !list.revisions.empty();
   phase_times_.finish_phase(JobPhase::kPeers);
   return list;
 }
 
 Result<std::string> SliceBuilder::verify_local_file(const SliceData& data) {
-  // Reading a large file would cost more than the rest of a revision. The peer has verified its
-  // copy, and the revision only lists the file, so it has as many intact copies as before.
-  if (!verifies_all_files_ && data.size > kMaxAlwaysVerifiedSize && peer_ids_.contains(data.id)) {
-    has_unverified_file_ = true;
-    return "";
-  }
   const auto path = context_.store->get_directory() / get_data_name(job_.slice_index, data);
-  if (std::error_code error; !exists(path, error) && !error) {
-    return path.string() + " is missing";
+  if (std::error_code error; file_size(path, error) != data.size &&
+                             (!error || error == std::errc::no_such_file_or_directory)) {
+    return path.string() + (error ? " is missing" : " has a wrong size");
   }
   return open_file(path, O_RDONLY).and_then([&](const auto& file) {
     return read_data_file(file, path, data, [](stamp_format::Bytes) { return Result<>{}; });
   });
-}
-
-bool SliceBuilder::require_verification() {
-  verifies_all_files_ = true;
-  return std::exchange(has_unverified_file_, false);
 }
 
 Result<std::string> SliceBuilder::download_file(std::size_t merger_index, const SliceData& data) {
@@ -138,13 +113,10 @@ Result<std::string> SliceBuilder::load_data(const StoredRevision& revision) {
     if (revision.is_local) {
       problem = verify_local_file(data);
       has_read_error_ = !problem;
-    } else if (!temporary_data_.contains(data.id) &&
-               (!local_ids_.contains(data.id) || verify_local_file(data) != "")) {
+    } else if (!temporary_data_.contains(data.id) && verify_local_file(data) != "") {
       problem = download_file(revision.merger_index, data);
     }
     if (problem != "") {
-      // The next attempt must not take a damaged local file for a peer's revision.
-      verifies_all_files_ = verifies_all_files_ || revision.is_local;
       break;
     }
   }

@@ -3,7 +3,6 @@
 #include <atomic>
 #include <functional>
 #include <map>
-#include <set>
 
 #include "merger/absent_files.h"
 #include "merger/merge_queue.h"
@@ -49,7 +48,6 @@ class SliceBuilder final : public SliceIo {
 
   Result<RevisionList> fetch_revisions() override;
   Result<std::string> load_data(const StoredRevision& revision) override;
-  bool require_verification() override;
   std::vector<Result<SourceListing>> list_sources(
       std::span<const std::size_t> source_indexes) override;
   Result<std::optional<MergedData>> merge_revision(std::span<const MergeBase> bases,
@@ -72,11 +70,6 @@ class SliceBuilder final : public SliceIo {
   PhaseTimes& phase_times_;
   bool has_revision_ = false;
   bool has_read_error_ = false;
-  bool verifies_all_files_ = false;
-  bool has_unverified_file_ = false;
-  // The SliceData::id of the files that the local manifest lists, and that a peer's does.
-  std::set<std::uint64_t> local_ids_;
-  std::set<std::uint64_t> peer_ids_;
   /// Downloaded and merged data, by SliceData::id.
   std::map<std::uint64_t, TemporaryData> temporary_data_;
 };

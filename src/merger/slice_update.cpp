@@ -84,11 +84,7 @@ class SliceUpdate {
     }
     std::optional<MergedData> merged;
     if (needs_merge) {
-      auto result = io_.merge_revision(bases_, blocks_);
-      if (!result && io_.require_verification()) {
-        return false;
-      }
-      CURLEW_ASSIGN_OR_RETURN(merged, std::move(result));
+      CURLEW_ASSIGN_OR_RETURN(merged, io_.merge_revision(bases_, blocks_));
     }
     if (!check_replaced_files(merged.has_value())) {
       return false;

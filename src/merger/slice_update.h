@@ -122,8 +122,6 @@ class SliceIo {
   [[nodiscard]] virtual Result<RevisionList> fetch_revisions() = 0;
   /// Makes the revision's data a local input. Returns why it cannot be read, or an empty string.
   [[nodiscard]] virtual Result<std::string> load_data(const StoredRevision& revision) = 0;
-  /// Makes load_data() verify every local file. Returns false if it has omitted none.
-  [[nodiscard]] virtual bool require_verification() { return false; }
   /// For JobKind::kNew, first waits for the sources that are about to complete the slice.
   [[nodiscard]] virtual std::vector<Result<SourceListing>> list_sources(
       std::span<const std::size_t> source_indexes) = 0;

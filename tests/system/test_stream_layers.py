@@ -13,7 +13,7 @@ from test_stream_deletion import list_slice_files
 __all__ = ["daemon_host", "stream"]
 
 MERGERS = ("merger0", "merger1")
-# Random identifiers take 8 bytes, so these exceed the 8 MiB up to which a file is always verified.
+# Random identifiers take 8 bytes, so these exceed the 8 MiB from which a layer counts as large.
 LARGE_EVENT_COUNT = 1_000_000
 
 
@@ -87,6 +87,31 @@ def test_revision_repairs_a_damaged_base_from_the_other_copy(
     for name in list(stream.processes):
         stream.kill_process(name)
     archived_path.rename(stream.directory / "a/feed.stamps")
+    expect_batch_output(stream)
+
+
+@pytest.mark.parametrize("indexes", [(0,), (1,), (0, 1)])
+def test_revision_repairs_a_segment_that_it_does_not_decode(
+    stream: DirectoryStream, indexes: tuple[int, ...]
+) -> None:
+    paths = merge_base(stream, 1_300_000)
+    for index in indexes:
+        damage_file(paths[index], 1000)
+    # The first segment has 2^20 events, and ends before this one.
+    add_late_event(stream, "late", 400_000_050)
+    for name in list(stream.processes):
+        stream.kill_process(name)
+    expect_batch_output(stream)
+
+
+def test_restart_replaces_a_layer_that_has_grown(stream: DirectoryStream) -> None:
+    paths = merge_base(stream, 20_000)
+    size = paths[1].stat().st_size
+    for merger in MERGERS:
+        stream.kill_process(merger)
+    damage_file(paths[1], size)
+    stream.start_mergers()
+    wait_until(lambda: paths[1].stat().st_size == size, "the repair")
     expect_batch_output(stream)
 
 
