@@ -11,8 +11,11 @@ next block. For late events in order that interval is empty, so the loss was dro
 **Fix:** Without a record, the loss starts at the smallest time in the damaged block's header. If the header is damaged too, it starts at the
 previous event less the file's disorder, and for a writer's first block a second before the next block's largest time.
 
+A removed or truncated file had the same fault. Its loss now starts at the time in a remaining header, as far behind the watermark as any indexed event of the writer was,
+or a second before the next file's first event, whichever is earliest. The checkpoint keeps that lateness.
+
 **Cost:** Without a record and a header, the gap includes the idle time since the previous event.
 
-**Still open:** Without a record, nothing gives the times of a removed or truncated file, so its loss still starts at the watermark.
+**Still open:** Without a record or a header, nothing shows an event that was later than all its neighbours. Only a gap over the whole index would cover it.
 
-**Test:** `DamagedLateBlockTest`.
+**Tests:** `DamagedLateBlockTest`, `TruncatedLateFileTest` and `WithoutRecordsTheLossOfARemovedFilePrecedesTheNextLateEvent`.

@@ -114,15 +114,21 @@ Result<> FileIndexer::skip_damage(const IndexUpdate& update, WriterPosition& pos
   return {};
 }
 
+Result<std::optional<LocatedBlock>> FileIndexer::read_block_header(std::uint64_t offset) {
+  LocatedBlock block{offset};
+  CURLEW_ASSIGN_OR_RETURN(const auto bytes, file_.read_bytes(offset, sizeof block.header));
+  return decode_block_header(bytes, file_.get_file().header, offset, block.header) ==
+                 stamp_format::DecodeStatus::kOk
+             ? std::optional(block)
+             : std::nullopt;
+}
+
 Result<std::int64_t> FileIndexer::find_min_lost_time(const WriterPosition& position,
                                                      const stamp_format::FileTotals& totals,
                                                      std::uint64_t end_offset) {
-  LocatedBlock block{position.offset};
-  CURLEW_ASSIGN_OR_RETURN(const auto bytes, file_.read_bytes(block.offset, sizeof block.header));
-  if (decode_block_header(bytes, file_.get_file().header, block.offset, block.header) ==
-          stamp_format::DecodeStatus::kOk &&
-      block.get_end_offset() == end_offset) {
-    return block.header.min_time_ns;
+  CURLEW_ASSIGN_OR_RETURN(const auto block, read_block_header(position.offset));
+  if (block && block->get_end_offset() == end_offset) {
+    return block->header.min_time_ns;
   }
   std::int64_t previous_ns = previous_.totals.max_time_ns;
   if (previous_ns == kNoTimeNs) {
@@ -196,10 +202,18 @@ Result<> FileIndexer::check_file_end(const IndexUpdate& update, const WriterPosi
   const ListedFile& file = file_.get_file();
   CURLEW_ASSIGN_OR_RETURN(const auto next_event_ns,
                           find_next_file_time(update, position, file.get_id()));
+  StreamInterval interval = find_loss_interval(update, position, evidence, next_event_ns);
+  if (!evidence.record) {
+    CURLEW_ASSIGN_OR_RETURN(const auto block, read_block_header(position.offset));
+    if (block && block->header.event_count > 0 && block->header.min_time_ns < interval.begin_ns) {
+      interval.begin_ns = add_time_offset(block->header.min_time_ns,
+                                          -(block->header.totals.max_distance_ns + kIndexMarginNs));
+    }
+  }
   keep_loss(position, {{.file_id = file.get_id(),
                         .begin_offset = position.offset,
                         .end_offset = get_loss_end_offset(evidence),
-                        .interval = find_loss_interval(update, position, evidence, next_event_ns)},
+                        .interval = interval},
                        fmt::format("{}: byte {}: the file is truncated or its end is damaged",
                                    file.name, position.offset)});
   return {};
@@ -253,6 +267,11 @@ bool FileIndexer::add_ranges(IndexUpdate& update, WriterPosition& position,
     update.add_range(file, widen_times(min_ns, max_ns, margin_ns),
                      is_near ? position.range_offset : block.offset, block.get_end_offset());
     position.max_time_ns = std::max(position.max_time_ns, max_ns);
+    if (min_ns < position.file_watermark_ns &&
+        position.file_watermark_ns <= update.max_watermark_ns) {
+      position.max_lateness_ns = std::max(
+          position.max_lateness_ns, position.file_watermark_ns - std::max<std::int64_t>(min_ns, 0));
+    }
   };
   bool is_valid = true;
   if (header.totals.counter_event_count == previous_.totals.counter_event_count &&

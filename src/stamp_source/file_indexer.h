@@ -41,6 +41,8 @@ class FileIndexer {
   /// The bytes from the position up to `next` are not valid blocks.
   Result<> skip_damage(const IndexUpdate& update, WriterPosition& position,
                        const stamp_format::LocatedBlock& next);
+  /// Returns std::nullopt if the header is damaged or truncated. The payload may be.
+  Result<std::optional<stamp_format::LocatedBlock>> read_block_header(std::uint64_t offset);
   /// Returns the earliest time that the events of add_block_loss() can have, from the file alone.
   Result<std::int64_t> find_min_lost_time(const WriterPosition& position,
                                           const stamp_format::FileTotals& totals,

@@ -41,14 +41,21 @@ std::int64_t FollowerSet::follow_writers(IndexUpdate& update) {
     order.emplace_back(followers_.at(writer_id).get_position().watermark_ns, writer_id);
   }
   std::ranges::sort(order);
-  has_running_writer_ = false;
+  running_writers_.clear();
+  newly_dead_writers_.clear();
   for (const auto& [previous_ns, writer_id] : order) {
     WriterFollower& follower = followers_.at(writer_id);
     polled_writers_.erase(writer_id);
-    if (const Result<bool> has_ended = follower.index_new_blocks(update); !has_ended) {
+    const Result<bool> has_ended = follower.index_new_blocks(update);
+    if (has_ended != true) {
+      running_writers_.insert(writer_id);
+      dead_writers_.erase(writer_id);
+    } else if (!is_writer_closed(writer_id) && dead_writers_.insert(writer_id).second) {
+      newly_dead_writers_.insert(writer_id);
+    }
+    if (!has_ended) {
       hold_watermark(fmt::format("writer {:016x}: {}", writer_id, has_ended.error().message));
     } else if (!*has_ended) {
-      has_running_writer_ = true;
       const std::int64_t writer_ns = follower.get_position().watermark_ns;
       watermark_ns = std::min(watermark_ns, writer_ns);
       std::int64_t& max_ns = update.index.boots.back().max_writer_watermark_ns;
@@ -67,9 +74,17 @@ std::int64_t FollowerSet::follow_writers(IndexUpdate& update) {
   return watermark_ns;
 }
 
-void FollowerSet::remove_writers_without_files(StampDirectory& directory) {
+bool FollowerSet::is_writer_closed(std::uint64_t writer_id) const {
+  const auto follower = followers_.find(writer_id);
+  return follower != followers_.end() &&
+         follower->second.get_position().state == WriterPosition::State::kClosed;
+}
+
+void FollowerSet::remove_writers_without_files(StampDirectory& directory,
+                                               const std::set<std::uint64_t>& kept_writers) {
   for (const std::uint64_t writer_id : std::exchange(writers_without_files_, {})) {
-    if (directory.remove_registration(writer_id)) {
+    if (!kept_writers.contains(writer_id) && directory.remove_registration(writer_id)) {
+      dead_writers_.erase(writer_id);
       followers_.erase(writer_id);
       active_writers_.erase(writer_id);
       checkpoint_.writers.erase(writer_id);

@@ -22,12 +22,20 @@ class FollowerSet {
   /// Call it after a scan of the directory. Returns the lowest watermark among the host and its
   /// writers.
   [[nodiscard]] std::int64_t follow_writers(IndexUpdate& update);
-  /// Returns whether the last follow_writers() found a writer that had not ended.
-  [[nodiscard]] bool has_running_writer() const { return has_running_writer_; }
+  /// Returns the writers that had not ended in the last follow_writers().
+  [[nodiscard]] const std::set<std::uint64_t>& get_running_writers() const {
+    return running_writers_;
+  }
+  /// Returns the writers that the last follow_writers() newly found ended without their last block.
+  [[nodiscard]] const std::set<std::uint64_t>& get_newly_dead_writers() const {
+    return newly_dead_writers_;
+  }
+  [[nodiscard]] bool is_writer_closed(std::uint64_t writer_id) const;
 
   /// Removes the writers that follow_writers() found ended, with neither a file nor a loss that one
-  /// could end.
-  void remove_writers_without_files(StampDirectory& directory);
+  /// could end, except `kept_writers`.
+  void remove_writers_without_files(StampDirectory& directory,
+                                    const std::set<std::uint64_t>& kept_writers);
 
   /// Saves if a file is finished, because its deletion would otherwise look like a loss. With
   /// `saves_any_change`, it also saves progress within a file.
@@ -47,10 +55,12 @@ class FollowerSet {
   std::uint64_t last_polled_writer_ = 0;
   std::vector<std::uint64_t> writers_without_files_;
   /// Has the current positions.
+  std::set<std::uint64_t> running_writers_;
+  std::set<std::uint64_t> dead_writers_;
+  std::set<std::uint64_t> newly_dead_writers_;
   IndexCheckpoint checkpoint_;
   bool is_checkpoint_changed_ = true;
   bool is_checkpoint_due_ = false;
-  bool has_running_writer_ = false;
   bool is_reindexing_ = true;  ///< The writers' positions are lost, and no scan has followed.
   /// The host's watermark before the last scan that found every writer.
   std::int64_t new_writer_watermark_ns_ = stamp_format::kNoTimeNs;

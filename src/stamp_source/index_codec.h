@@ -27,6 +27,8 @@ struct WriterPosition {
   /// The writer's own last watermark in this file, which applies to the blocks from `offset` on.
   std::int64_t file_watermark_ns = stamp_format::kNoTimeNs;
   std::int64_t max_time_ns = stamp_format::kNoTimeNs;
+  /// The most by which an indexed event was behind an earlier watermark of its file.
+  std::int64_t max_lateness_ns = 0;
   /// The writer's files from before this time may have been indexed, merged and deleted. It is
   /// kNoTimeNs once the position has passed it.
   std::int64_t reindexed_end_ns = stamp_format::kNoTimeNs;

@@ -71,6 +71,12 @@ StreamInterval find_loss_interval(const IndexUpdate& update, const WriterPositio
       position.watermark_ns,
       next_event_ns ? add_time_offset(*next_event_ns, kLossMarginNs) : update.present_ns};
   if (!evidence.record) {
+    // The lost events may be as late as the writer's earlier ones, or as its next one.
+    interval.begin_ns = add_time_offset(interval.begin_ns, -position.max_lateness_ns);
+    if (next_event_ns && *next_event_ns < interval.begin_ns &&
+        position.reindexed_end_ns == kNoTimeNs) {
+      interval.begin_ns = add_time_offset(*next_event_ns, -kLossMarginNs);
+    }
     return interval;
   }
   const WriterRecord& record = *evidence.record;

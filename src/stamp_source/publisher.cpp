@@ -4,6 +4,7 @@
 #include "stamp_source/publisher.h"
 
 #include <algorithm>
+#include <functional>
 #include <limits>
 #include <random>
 
@@ -120,7 +121,7 @@ class DirectoryPublisher final : public StampPublisher {
       store_.remove_page(*unused_page);
     }
     // Only now are the writers' gaps durable.
-    followers_.remove_writers_without_files(directory_);
+    followers_.remove_writers_without_files(directory_, unreachable_writers_);
     CURLEW_RETURN_IF_ERROR(
         followers_.save_checkpoint(store_, update_count_ % kCheckpointInterval == 0));
     ++update_count_;
@@ -142,9 +143,19 @@ class DirectoryPublisher final : public StampPublisher {
   /// A writer stays in its directory, so after a replacement its events are in no published file.
   std::int64_t follow_writers(IndexUpdate& update) {
     const std::int64_t watermark_ns = followers_.follow_writers(update);
-    has_unreachable_writer_ |= directory_.take_replacement_flag() && had_running_writer_;
-    had_running_writer_ = followers_.has_running_writer();
-    if (!has_unreachable_writer_) {
+    if (directory_.take_replacement_flag()) {
+      old_directory_writers_.merge(running_writers_);
+    }
+    running_writers_ = followers_.get_running_writers();
+    // A copy of a running writer's files has no lock, like the files of a killed writer.
+    unreachable_writers_.merge(select_running_writers(followers_.get_newly_dead_writers()));
+    std::erase_if(unreachable_writers_, [this](std::uint64_t writer_id) {
+      return running_writers_.contains(writer_id) || followers_.is_writer_closed(writer_id);
+    });
+    std::erase_if(old_directory_writers_,
+                  std::bind_front(&FollowerSet::is_writer_closed, &followers_));
+    unreachable_writers_.insert(old_directory_writers_.begin(), old_directory_writers_.end());
+    if (unreachable_writers_.empty()) {
       return watermark_ns;
     }
     update.warnings.push_back(fmt::format(
@@ -366,8 +377,11 @@ class DirectoryPublisher final : public StampPublisher {
   std::vector<std::int64_t> unexamined_pages_;
   std::vector<std::string> start_warnings_;
   bool has_loaded_copy_ = false;
-  bool had_running_writer_ = false;  ///< In the previous update, also of an earlier index.
-  bool has_unreachable_writer_ = false;
+  std::set<std::uint64_t> running_writers_;  ///< In the previous update, also of an earlier index.
+  /// They were running when the directory was replaced, and their last block has not been seen.
+  std::set<std::uint64_t> old_directory_writers_;
+  /// Those, and the writers that look dead here but had a lock in another directory.
+  std::set<std::uint64_t> unreachable_writers_;
   std::uint64_t boot_key_ = 0;
   std::int64_t watermark_delay_ns_ = 0;
   std::int64_t run_time_ns_ = stamp_format::kNoTimeNs;  ///< The host's last watermark.

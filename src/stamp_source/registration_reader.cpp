@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include <bit>
+#include <fstream>
 
 #include "stamp_source/stamp_directory.h"
 #include "stamp_writer/writer_registration.h"
@@ -63,6 +64,26 @@ Result<std::optional<WriterRecord>> RegistrationReader::read_record(
     }
   }
   return std::nullopt;
+}
+
+std::set<std::uint64_t> select_running_writers(std::set<std::uint64_t> writer_ids) {
+  if (writer_ids.empty()) {
+    return {};
+  }
+  // A line ends with the offsets of the lock's first and last byte.
+  const std::string first_offset = fmt::format(" {} ", kWriterLockOffset);
+  std::set<std::string> last_offsets;
+  std::ifstream locks("/proc/locks");
+  for (std::string line; std::getline(locks, line);) {
+    if (const std::size_t index = line.find(first_offset); index != std::string::npos) {
+      last_offsets.insert(line.substr(index + first_offset.size()));
+    }
+  }
+  std::erase_if(writer_ids, [&last_offsets](std::uint64_t writer_id) {
+    return !last_offsets.contains(
+        std::to_string(kWriterLockOffset + get_registration_lock_length(writer_id) - 1));
+  });
+  return writer_ids;
 }
 
 }  // namespace curlew

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <optional>
+#include <set>
 
 #include "platform/file_descriptor.h"
 #include "stamp_format/writer_record.h"
@@ -33,5 +34,9 @@ class RegistrationReader {
   bool is_locked_ = false;
   std::uint64_t record_count_ = 0;
 };
+
+/// Returns those of `writer_ids` that have a locked registration in any directory of this host, or
+/// none if /proc/locks is unreadable. The read can take tens of milliseconds.
+[[nodiscard]] std::set<std::uint64_t> select_running_writers(std::set<std::uint64_t> writer_ids);
 
 }  // namespace curlew

@@ -36,7 +36,8 @@ bool RegistrationFile::register_writer() {
     // be that of a writer without records.
     check_call(::ftruncate(file->descriptor.get_number(), sizeof(WriterRecord)) == 0);
     ::fchmod(file->descriptor.get_number(), S_IRUSR | S_IWUSR | S_IRGRP | S_IROTH);
-    file->lock.emplace(directory_, name_, file->descriptor);
+    file->lock.emplace(directory_, name_, file->descriptor,
+                       get_registration_lock_length(writer_id_));
     for (const auto& [file_index, record] : records_) {
       write_record(*file, file_index);
     }

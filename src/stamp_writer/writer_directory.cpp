@@ -65,11 +65,11 @@ void WriterDirectory::sync_names() const {
 // A mapping keeps the lock's open file description alive. Unlike a descriptor, it can be excluded
 // from fork(), so a child does not keep a dead writer's lock.
 LivenessLock::LivenessLock(const WriterDirectory& directory, const std::string& name,
-                           const OwnedDescriptor& file) {
+                           const OwnedDescriptor& file, std::int64_t length) {
   struct flock range {};
   range.l_type = F_WRLCK;
   range.l_start = kWriterLockOffset;
-  range.l_len = 1;
+  range.l_len = length;
   OwnedDescriptor descriptor = directory.open_file(name, O_RDWR | O_NOFOLLOW);
   mapping_address_ = ::mmap(nullptr, 1, PROT_NONE, MAP_PRIVATE, descriptor.get_number(), 0);
   if (mapping_address_ != MAP_FAILED) {

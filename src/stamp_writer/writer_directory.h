@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include <cstdint>
 #include <filesystem>
 #include <optional>
 #include <string>
@@ -46,7 +47,7 @@ class LivenessLock {
   /// `file` is open for writing, has the name `name`, and must outlive the object. Recording does
   /// not depend on the lock, so a failure is ignored.
   LivenessLock(const WriterDirectory& directory, const std::string& name,
-               const OwnedDescriptor& file);
+               const OwnedDescriptor& file, std::int64_t length = 1);
   LivenessLock(const LivenessLock&) = delete;
   LivenessLock& operator=(const LivenessLock&) = delete;
   ~LivenessLock();

@@ -14,6 +14,12 @@ namespace curlew {
 /// file.
 inline constexpr std::int64_t kWriterLockOffset = std::int64_t{1} << 62;
 
+/// Returns the length of the lock on a registration, which starts at kWriterLockOffset. It
+/// identifies the writer in /proc/locks, where a publisher sees it without access to the file.
+[[nodiscard]] constexpr std::int64_t get_registration_lock_length(std::uint64_t writer_id) {
+  return static_cast<std::int64_t>(writer_id >> 3) + 2;
+}
+
 /// A watermark that is this far ahead of the host's estimate came from a wrong estimate.
 inline constexpr std::int64_t kMaxWatermarkLeadNs = 5'000'000'000;
 

@@ -13,6 +13,7 @@ namespace curlew {
 namespace {
 
 using std::filesystem::file_size;
+using testing::Contains;
 using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
@@ -237,18 +238,47 @@ TEST_F(DamagedLateBlockTest, WithoutRecordsHeaderOrPreviousEventTheLossIsNotEmpt
   EXPECT_THAT(find_incomplete_seconds(), ElementsAre(0, 1));
 }
 
-TEST_F(LossTest, WithoutRecordsTheLossOfATruncatedFileOmitsLateEvents) {
-  {
-    ManualWriter writer(get_path("feed.stamps"), 1 << 16);
-    writer.record_progress(get_time_ns(6.5));
-    writer.write_events({{0, get_time_ns(3.5)}});
-    writer.finish_series();
+class TruncatedLateFileTest : public LossTest {
+ protected:
+  /// Each event is written 3 s behind the watermark, and the last one is that of second 3.
+  void write_truncated_file(int first_second, std::uint64_t last_block_size) {
+    std::uint64_t offset = 0;
+    {
+      ManualWriter writer(get_path("feed.stamps"), 1 << 16);
+      for (int second = first_second; second <= 3; ++second) {
+        writer.record_progress(get_time_ns(second + 3.5));
+        offset = file_size(get_path("feed.00000000.open.stamps"));
+        writer.write_events({{second, get_time_ns(second + 0.5)}});
+      }
+      writer.finish_series();
+    }
+    erase_records();
+    resize_file(get_file_path(0), offset + last_block_size);
   }
-  erase_records();
-  resize_file(get_file_path(0),
-              file_size(get_file_path(0)) - sizeof(stamp_format::BlockHeader) - 1);
-  EXPECT_OPEN_BUG(find_incomplete_seconds(), testing::Contains(3), testing::Contains(6),
+};
+
+TEST_F(TruncatedLateFileTest, WithoutRecordsTheLossStartsAtTheTimeInTheHeader) {
+  write_truncated_file(3, sizeof(stamp_format::BlockHeader) + 1);
+  EXPECT_THAT(find_incomplete_seconds(), testing::AllOf(Contains(3), testing::Not(Contains(2))));
+}
+
+TEST_F(TruncatedLateFileTest, WithoutRecordsOrHeaderTheLossIsAsLateAsEarlierEvents) {
+  write_truncated_file(1, 0);
+  EXPECT_THAT(find_incomplete_seconds(), testing::AllOf(Contains(3), testing::Not(Contains(2))));
+}
+
+TEST_F(TruncatedLateFileTest, WithoutRecordsOrHeaderTheLossOmitsTheFirstLateEvent) {
+  write_truncated_file(3, 0);
+  EXPECT_OPEN_BUG(find_incomplete_seconds(), Contains(3), Contains(6),
                   "journal/bug-damaged-late-block-gives-no-gap.md");
+}
+
+TEST_F(LossTest, WithoutRecordsTheLossOfARemovedFilePrecedesTheNextLateEvent) {
+  publish(get_time_ns(9));
+  write_series(3);
+  erase_records();
+  remove(get_file_path(0));
+  EXPECT_THAT(find_incomplete_seconds(), ElementsAre(0, 1, 2));
 }
 
 class ReplacedDirectoryTest : public LossTest {
@@ -263,6 +293,13 @@ class ReplacedDirectoryTest : public LossTest {
       rename(entry.path(), get_path() / entry.path().filename());
     }
   }
+
+  /// The same, but the writer keeps the original of its file.
+  void replace_directory_and_file() const {
+    replace_directory();
+    rename(get_path("feed.stamps"), get_old_path() / "feed.stamps");
+    copy_file(get_old_path() / "feed.stamps", get_path("feed.stamps"));
+  }
 };
 
 TEST_F(ReplacedDirectoryTest, RunningWriterStopsTheWatermark) {
@@ -273,23 +310,65 @@ TEST_F(ReplacedDirectoryTest, RunningWriterStopsTheWatermark) {
   write_seconds(writer, 2, 3);
   EXPECT_THAT(publish(get_time_ns(4)).warnings,
               testing::Contains(HasSubstr("was replaced while a writer was running")));
-  writer.finish_series();
   publish(get_time_ns(9));
   EXPECT_EQ(list_interval({}).watermark_ns, get_time_ns(2));
+  writer.finish_series();
+  EXPECT_THAT(find_incomplete_seconds(), IsEmpty());
+}
+
+TEST_F(ReplacedDirectoryTest, WriterThatClosesInTheOldDirectoryStopsTheWatermark) {
+  {
+    ManualWriter writer(get_path("feed.stamps"), 168);
+    write_seconds(writer, 0, 1);
+    publish(get_time_ns(2));
+    replace_directory();
+    write_seconds(writer, 2, 3);
+    writer.finish_series();
+  }
+  publish(get_time_ns(9));
+  EXPECT_LE(list_interval({}).watermark_ns, get_time_ns(2));
+  for (const auto& entry : std::vector(std::filesystem::directory_iterator(get_old_path()), {})) {
+    rename(entry.path(), get_path() / entry.path().filename());
+  }
   restart_publisher();
   EXPECT_THAT(find_incomplete_seconds(), IsEmpty());
 }
 
-TEST_F(ReplacedDirectoryTest, RestartedPublisherMissesTheRunningWriter) {
+TEST_F(ReplacedDirectoryTest, WriterThatClosesJustBeforeDoesNotStopTheWatermark) {
+  {
+    ManualWriter writer(get_path("feed.stamps"));
+    write_seconds(writer, 0, 1);
+    publish(get_time_ns(2));
+    writer.finish_series();
+  }
+  replace_directory();
+  EXPECT_THAT(find_incomplete_seconds(), IsEmpty());
+}
+
+TEST_F(ReplacedDirectoryTest, RestartedPublisherFindsTheRunningWriter) {
   ManualWriter writer(get_path("feed.stamps"));
   write_seconds(writer, 0, 1);
   publish(get_time_ns(2));
-  replace_directory();
-  rename(get_path("feed.stamps"), get_old_path() / "feed.stamps");
-  copy_file(get_old_path() / "feed.stamps", get_path("feed.stamps"));
+  replace_directory_and_file();
   write_seconds(writer, 2, 3);
+  for (int run = 0; run < 2; ++run) {
+    restart_publisher();
+    publish(get_time_ns(9));
+    EXPECT_EQ(list_interval({}).watermark_ns, get_time_ns(2));
+  }
+}
+
+TEST_F(ReplacedDirectoryTest, RestartedPublisherMissesAWriterThatHasEnded) {
+  {
+    ManualWriter writer(get_path("feed.stamps"));
+    write_seconds(writer, 0, 1);
+    publish(get_time_ns(2));
+    replace_directory_and_file();
+    write_seconds(writer, 2, 3);
+    writer.finish_series();
+  }
   restart_publisher();
-  EXPECT_OPEN_BUG(find_incomplete_seconds(), testing::Contains(3), ElementsAre(2),
+  EXPECT_OPEN_BUG(find_incomplete_seconds(), Contains(3), ElementsAre(2),
                   "journal/bug-replaced-directory-hides-writer.md");
 }
 
