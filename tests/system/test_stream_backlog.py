@@ -58,6 +58,15 @@ def test_slice_far_above_the_memory_limit_is_merged_within_it(tmp_path: Path) ->
     shutil.rmtree(tmp_path)
 
 
+def test_idle_jobs_keep_no_memory_beyond_the_limit(tmp_path: Path) -> None:
+    generate_sources(tmp_path, 8e6, "20s")
+    end_ns = START_NS + 20 * 10**9
+    arguments = list_arguments(tmp_path, "--slice-length=1s", "--max-memory-mib=16", "--to", end_ns)
+    # The program and its smallest merge take about 60 MiB.
+    assert measure_command(build_command("curlewctl", *arguments)).memory_mib < 128
+    shutil.rmtree(tmp_path)
+
+
 def test_sigterm_cancels_a_running_merge(tmp_path: Path) -> None:
     generate_sources(tmp_path, 80e6, "6s")
     input_size = sum(path.stat().st_size for path in tmp_path.glob("hosts/*/*.stamps"))

@@ -86,9 +86,12 @@ Result<int> run_stream(StreamArguments& arguments) {
     CURLEW_ASSIGN_OR_RETURN(
         address, parse_socket_address(*arguments.metrics_address, kDefaultStreamMetricsPort));
   }
-  // Batches then reuse each other's memory, as in `merge`.
-  ::mallopt(M_MMAP_THRESHOLD, 8 << 20);
-  ::mallopt(M_TRIM_THRESHOLD, 64 << 20);
+  // Batches then reuse each other's memory, as in `merge`. Each job's thread has its own arena,
+  // which can keep `retained_size` of free memory.
+  const auto retained_size =
+      static_cast<int>(std::min(arguments.options.max_memory_size / 64, std::size_t{64} << 20));
+  ::mallopt(M_MMAP_THRESHOLD, std::min(retained_size, 8 << 20));
+  ::mallopt(M_TRIM_THRESHOLD, retained_size);
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);
   const sigset_t signals = block_signals({SIGINT, SIGTERM});
