@@ -48,6 +48,19 @@ class DigitSort {
   SortKey mask_;
 };
 
+/// Loads four keys before it counts them, so that no load follows a store with an unknown address.
+[[gnu::always_inline]] inline void count_keys(std::span<const SortKey> keys, const auto... digits) {
+  constexpr std::size_t kGroupSize = 4;
+  for (; keys.size() >= kGroupSize; keys = keys.subspan(kGroupSize)) {
+    for (const SortKey key : {keys[0], keys[1], keys[2], keys[3]}) {
+      (digits.count_key(key), ...);
+    }
+  }
+  for (const SortKey key : keys) {
+    (digits.count_key(key), ...);
+  }
+}
+
 }  // namespace
 
 CURLEW_SIMD_CLONES std::span<SortKey> sort_by_bits(std::span<SortKey> keys,
@@ -64,10 +77,7 @@ CURLEW_SIMD_CLONES std::span<SortKey> sort_by_bits(std::span<SortKey> keys,
     const DigitSort low(first_bit, low_bit_count, offsets.data());
     const DigitSort high(first_bit + low_bit_count, high_bit_count,
                          &offsets[std::size_t{1} << low_bit_count]);
-    for (const SortKey key : keys) {
-      low.count_key(key);
-      high.count_key(key);
-    }
+    count_keys(keys, low, high);
     low.move_keys(keys, scratch.data());
     high.move_keys(scratch, keys.data());
     first_bit += low_bit_count + high_bit_count;
@@ -77,9 +87,7 @@ CURLEW_SIMD_CLONES std::span<SortKey> sort_by_bits(std::span<SortKey> keys,
     return keys;
   }
   const DigitSort digit(first_bit, bit_count, offsets.data());
-  for (const SortKey key : keys) {
-    digit.count_key(key);
-  }
+  count_keys(keys, digit);
   digit.move_keys(keys, scratch.data());
   return scratch;
 }
