@@ -6,8 +6,8 @@
 #include <numeric>
 #include <ranges>
 
-#include "common/checksum.h"
 #include "merger/slice_listing.h"
+#include "stream/block_cursor.h"
 
 namespace curlew {
 namespace {
@@ -19,17 +19,18 @@ stamp_format::DecodeStatus check_block(stamp_format::Bytes bytes,
                                        const stamp_format::FileHeader& file, std::uint64_t offset,
                                        stamp_format::BlockHeader& header) {
   using stamp_format::DecodeStatus;
-  if (const DecodeStatus status = decode_block_header(bytes, file, offset, header);
+  if (const DecodeStatus status = decode_block_header(
+          bytes, file, offset, header, stamp_format::Checksum::kUnknown, compute_block_crc32);
       status != DecodeStatus::kOk) {
     return status;
   }
   if (header.get_block_size() > bytes.size()) {
     return DecodeStatus::kTruncated;
   }
-  const ByteView payload{reinterpret_cast<const std::uint8_t*>(bytes.data()) + sizeof header,
-                         header.payload_size};
-  return compute_crc32(payload) == header.payload_checksum ? DecodeStatus::kOk
-                                                           : DecodeStatus::kPayloadChecksumMismatch;
+  return compute_block_crc32(bytes.subspan(sizeof header, header.payload_size)) ==
+                 header.payload_checksum
+             ? DecodeStatus::kOk
+             : DecodeStatus::kPayloadChecksumMismatch;
 }
 
 /// The file may have been renamed since the earlier listing.

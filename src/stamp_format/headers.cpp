@@ -14,11 +14,6 @@ static_assert(std::endian::native == std::endian::little);
 static_assert(std::has_unique_object_representations_v<FileHeader> &&
               std::has_unique_object_representations_v<BlockHeader>);
 
-template <typename Value>
-std::uint32_t compute_object_checksum(const Value& value) {
-  return compute_checksum(std::as_bytes(std::span(&value, 1)));
-}
-
 template <typename Header>
 DecodeStatus copy_header(Bytes bytes, Header& header) {
   if (bytes.size() < sizeof header) {
@@ -68,18 +63,19 @@ std::uint32_t compute_checksum(Bytes bytes) {
 
 FileHeader seal_file_header(FileHeader header) {
   header.checksum = 0;
-  header.checksum = compute_object_checksum(header);
+  header.checksum = compute_checksum(std::as_bytes(std::span(&header, 1)));
   return header;
 }
 
-BlockHeader seal_block_header(BlockHeader header, const FileHeader& file, std::uint64_t offset) {
+BlockHeader seal_block_header(BlockHeader header, const FileHeader& file, std::uint64_t offset,
+                              ChecksumFunction compute_crc) {
   header.checksum = 0;
   const struct {
     BlockHeader header;
     std::uint64_t offset;
     std::uint64_t file_checksum;
   } covered{header, offset, file.checksum};
-  header.checksum = compute_object_checksum(covered);
+  header.checksum = compute_crc(std::as_bytes(std::span(&covered, 1)));
   return header;
 }
 
@@ -96,12 +92,13 @@ DecodeStatus decode_file_header(Bytes bytes, FileHeader& header) {
 }
 
 DecodeStatus decode_block_header(Bytes bytes, const FileHeader& file, std::uint64_t offset,
-                                 BlockHeader& header, Checksum checksum) {
+                                 BlockHeader& header, Checksum checksum,
+                                 ChecksumFunction compute_crc) {
   if (const DecodeStatus status = copy_header(bytes, header); status != DecodeStatus::kOk) {
     return status;
   }
   if (checksum != Checksum::kValid &&
-      seal_block_header(header, file, offset).checksum != header.checksum) {
+      seal_block_header(header, file, offset, compute_crc).checksum != header.checksum) {
     return DecodeStatus::kHeaderChecksumMismatch;
   }
   return is_consistent(header, offset) ? DecodeStatus::kOk : DecodeStatus::kInvalidContent;

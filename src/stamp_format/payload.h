@@ -59,8 +59,6 @@ class OpenBlock {
 /// Keeps no state between blocks, so one for each thread serves any number of files.
 class PayloadDecoder {
  public:
-  using ChecksumFunction = std::uint32_t (*)(Bytes bytes);
-
   /// A program can pass a faster CRC-32 than zlib's, on which the client library depends.
   explicit PayloadDecoder(ChecksumFunction compute_crc = compute_checksum);
 

@@ -12,9 +12,7 @@ namespace {
 constexpr std::size_t kMinBlockReadSize = 4096;
 
 stamp_format::PayloadDecoder& get_thread_decoder() {
-  thread_local stamp_format::PayloadDecoder decoder([](stamp_format::Bytes bytes) {
-    return compute_crc32({reinterpret_cast<const std::uint8_t*>(bytes.data()), bytes.size()});
-  });
+  thread_local stamp_format::PayloadDecoder decoder(compute_block_crc32);
   return decoder;
 }
 
@@ -23,6 +21,10 @@ stamp_format::PayloadDecoder& get_thread_decoder() {
 using stamp_format::BlockHeader;
 using stamp_format::DecodeStatus;
 using stamp_format::LocatedBlock;
+
+std::uint32_t compute_block_crc32(stamp_format::Bytes bytes) {
+  return compute_crc32({reinterpret_cast<const std::uint8_t*>(bytes.data()), bytes.size()});
+}
 
 Result<stamp_format::Bytes> BlockCursor::read_range(std::uint64_t offset, std::size_t size) {
   offset = std::min(offset, end_offset_);
@@ -84,8 +86,8 @@ Result<std::optional<LocatedBlock>> BlockCursor::peek_block() {
   }
   CURLEW_ASSIGN_OR_RETURN(const auto bytes, read_range(offset_, sizeof(BlockHeader)));
   LocatedBlock block{offset_};
-  DecodeStatus status =
-      decode_block_header(bytes, file_header_, offset_, block.header, get_checksum_state());
+  DecodeStatus status = decode_block_header(bytes, file_header_, offset_, block.header,
+                                            get_checksum_state(), compute_block_crc32);
   if (status == DecodeStatus::kOk && !lacks_predecessor_) {
     status = check_sequence(previous_, block.header);
   }

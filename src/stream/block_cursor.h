@@ -10,6 +10,9 @@
 
 namespace curlew {
 
+/// Equals stamp_format::compute_checksum(), and is faster.
+[[nodiscard]] std::uint32_t compute_block_crc32(stamp_format::Bytes bytes);
+
 /// Whole blocks of a file.
 struct BlockBytes : ByteRange {
   /// Their bytes, if they are in memory and have valid checksums.
