@@ -121,7 +121,7 @@ std::uint64_t* append_words(PackedEvents& events, std::size_t count) {
   const unsigned shift = events.has_id_words ? 1 : 0;
   const std::size_t size = words.size() + (count << shift);
   if (size > words.capacity()) {
-    // Each allocation takes the pool's lock, and the pool's sizes are powers of two.
+    // The sizes of the pool's blocks are powers of two.
     words.reserve(std::min(std::bit_ceil(2 * size), kMaxExtendedChunkEventCount << shift));
   }
   words.resize(size);
