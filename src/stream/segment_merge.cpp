@@ -195,7 +195,12 @@ class SegmentMerge {
     const std::size_t file_excess =
         std::min((size_factor - 1) * file_memory_size_, buffer_size_ / 2);
     const std::size_t count = (buffer_size_ - file_excess) / (size_factor * kMergeThreadMemorySize);
-    const std::size_t thread_count = encoders_.size();
+    // With this many threads, writing the previous round outlasts the decoding. The writing
+    // thread's segments would then make all the others wait.
+    constexpr std::size_t kMinThreadCountForWriter = 8;
+    const bool has_writer =
+        encoders_.size() >= kMinThreadCountForWriter && !written_segments_.empty();
+    const std::size_t thread_count = encoders_.size() - (has_writer ? 1 : 0);
     return count < thread_count
                ? std::max<std::size_t>(count, 1)
                : std::min(count / thread_count, kMaxSegmentsPerThread) * thread_count;
