@@ -34,3 +34,19 @@ a68c3bb6 had 16 source machines and 24 mergers of 4 cores, and 7 reader machines
 | Sources written in advance | 11.7, 15.7 | Merged at 28.3, 30.5 and 31.7; copied at 31.0, 33.2 and 33.5 | Computing 36%, kernel and tunnel 36%, stolen 4%, idle 24% | A slice took 3.5 s to merge and 2.9 s to copy. A reader downloaded its 170 MB before it printed. |
 
 The tunnel takes twice as much CPU time as the merger itself, so the second run needs more source machines, and counts on 150 MB/s for a machine.
+
+### After, at 1 billion
+
+bfa92dce had 32 source machines, 32 mergers and 24 reader machines, all of 4 cores, with live sources and default settings. **It held the rate, also through both power losses, and every event arrived once and in order.**
+The readers' latencies are the median and the worst of their 24 machines.
+
+| Run | Events | Latency: median; p99 (s) | Half, 90% and the last of the mergers have finished (s) | Shares of the mergers' cores |
+| --- | --- | --- | --- | --- |
+| 40 s without a fault | 40.0 billion | 7.8, 12.7; 12.7, 25.0 | Merged at 40.9, 42.5 and 43.8; copied at 42.6, 44.4 and 45.0 | Computing 21%, kernel and tunnel 39%, stolen 10%, idle 29% |
+| 45 s. A merger loses its power at 9 s for 10 s, and a machine of 15 hosts at 25 s for 5 s. | 44.9 billion | 9.2, 17.4; 17.2, 31.6 | Merged at 46.1, 47.3 and 53.0; copied at 47.4, 53.2 and 54.4 | Computing 22%, kernel and tunnel 37%, stolen 9%, idle 32% |
+
+A merger took 38 ns an event, with its copies and revisions. The slowest machines had over 40% of their cores stolen, and merged 6 or 7 slices where the fastest merged 17 to 19.
+Some generator was always over 1.5 s late, so nine slices in ten were sealed and then got a layer. That, and a reader's 3 s or more for 100 million events, are most of the latency.
+The restarted generator writes its unsynced events again, so the readers must get all of them.
+
+At these costs, 8 billion keep about 1,400 cores busy, of which the tunnel has half. The largest available cluster has 2,048, so that run has little slack.
