@@ -135,13 +135,20 @@ TEST(ServerQueueTest, DropsRequestsThatFindTheBufferFull) {
 }
 
 TEST(ServerQueueTest, BackgroundLoadMatchesWholeFleet) {
-  for (const char* events :
-       {"", "{at = '0s', kind = 'poll_lockstep', window = '202ms'}",
-        "{at = '0s', kind = 'poll_lockstep', window = '50ms', sites = ['a']}"}) {
+  using enum ReceiveTimestamp;
+  const char* const fleet_lockstep = "{at = '0s', kind = 'poll_lockstep', window = '202ms'}";
+  const char* const site_lockstep =
+      "{at = '0s', kind = 'poll_lockstep', window = '50ms', sites = ['a']}";
+  // The whole fleet polls at a fixed rate here. Background hosts shed load in `fleet_lockstep` with
+  // kDequeue, so LoadSheddingTest compares that case with hosts that shed too.
+  for (const auto& [events, timestamp] : {std::pair{"", kDequeue},
+                                          {"", kArrival},
+                                          {site_lockstep, kDequeue},
+                                          {site_lockstep, kArrival},
+                                          {fleet_lockstep, kArrival}}) {
     Scenario fleet = scale_scenario(make_test_scenario(events), 400);
     fleet.servers[0].service_time = 500us;
-    // The whole fleet polls at a fixed rate here. Background hosts do so if waits cost no accuracy.
-    fleet.servers[0].receive_timestamp = ReceiveTimestamp::kArrival;
+    fleet.servers[0].receive_timestamp = timestamp;
     const double expected = measure_queue_wait_us(fleet, 400, 10min);
     EXPECT_GT(expected, 50);
     EXPECT_NEAR(measure_queue_wait_us(scale_scenario(fleet, 8), 8, 30min), expected, 0.1 * expected)
