@@ -29,9 +29,10 @@ A server that stamps on arrival reports its waits, so for 30 minutes after a ful
 The first version had neither that time limit nor the 250 us. A model tester showed that a real idle server's wake-ups then passed for load, and kept a host at a low rate for good. The simulator's constant service time had hidden that.
 The time limit lets the buffers fill again: over 70 minutes a million hosts have 74% of their bounds within 50 us, against 98.5% without the limit and about 65% before.
 
-Jitter of the forward direction alone looks like load. Three limits bound that cost:
+Jitter of the forward direction alone looks like load. Four limits reduce that cost, but [do not remove it](bug-forward-jitter-keeps-low-rate.md):
 
 - Only a halving of the regular polls activates the controller, and only if the recent matches show no spare capacity.
+- It does not for 10 minutes after 256 replies in a row at the regular rate.
 - The rate stays above half of the halved one.
 - A cumulative sum deactivates the controller when the matches stay under half of the target. It lasts about as long as the controller had held the target before.
 

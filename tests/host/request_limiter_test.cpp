@@ -341,6 +341,13 @@ class SlowServerTest : public RequestLimiterTest {
     add_replies(count, 100us);
   }
 
+  /// One forward delay in three matches, as at the target load or with jitter in the network.
+  void add_jittery_replies(int count) {
+    for (int index = 0; index < count; ++index) {
+      add_matched_replies(1, index % 3 == 0);
+    }
+  }
+
   void add_overload() {
     delay_match.reset();
     add_reply(50ms);
@@ -368,6 +375,23 @@ TEST_F(SlowServerTest, RateStaysLowAfterAnOverloadWhileRequestsWait) {
     ASSERT_GE(get_rate(), 0.3125);
   }
   EXPECT_LT(get_rate(), 0.35);
+}
+
+TEST_F(SlowServerTest, OverloadAfterSustainedRegularPollsStartsNoControl) {
+  add_jittery_replies(300);
+  add_overload();
+  ASSERT_EQ(get_rate(), 0.625);
+  add_jittery_replies(30);
+  EXPECT_EQ(get_rate(), 1.25);
+}
+
+TEST_F(SlowServerTest, RecurringOverloadAfterSustainedRegularPollsStartsTheControl) {
+  add_jittery_replies(300);
+  for (int index = 0; index < 8; ++index) {
+    add_overload();
+    add_jittery_replies(100);
+  }
+  EXPECT_LT(get_rate(), 0.65);
 }
 
 TEST_F(SlowServerTest, EmptyQueueRestoresTheRateAndEndsTheControl) {

@@ -3,6 +3,7 @@
 #include "bench/score/score_format.h"
 #include "bench/sim/scenario_scaling.h"
 #include "bench/simulate/simulation.h"
+#include "support/open_bug.h"
 #include "support/test_scenario.h"
 
 namespace curlew {
@@ -93,6 +94,47 @@ TEST(LoadSheddingTest, BackgroundHostsShedAsAWholeFleetDoes) {
   EXPECT_LT(fleet_score.requests_per_path_second.value(), 0.45);
   EXPECT_NEAR(sample_score.requests_per_path_second.value(),
               fleet_score.requests_per_path_second.value(), 0.08);
+}
+
+TEST(LoadSheddingTest, BackgroundHostsInLockstepQueueAsAWholeFleetDoes) {
+  sim::Scenario fleet = sim::scale_scenario(
+      make_test_scenario("{at = '0s', kind = 'poll_lockstep', window = '202ms'}",
+                         "duration = '10m'\nwarmup = '2m'"),
+      400);
+  fleet.min_poll_interval = fleet.poll_interval;
+  fleet.servers[0].service_time = 500us;
+  const auto measure_wait_us = [](const sim::Scenario& scenario) {
+    return score_simulation(scenario).server_queues[0].quiet_mean_wait_us;
+  };
+  EXPECT_OPEN_BUG(measure_wait_us(sim::scale_scenario(fleet, 8)) / measure_wait_us(fleet),
+                  testing::DoubleNear(1, 0.1), testing::AllOf(testing::Gt(1), testing::Lt(5)),
+                  "journal/bug-sample-overstates-lockstep-waits.md");
+}
+
+/// Returns the share of narrow bounds in the third hour. A few hosts poll idle servers behind
+/// forward jitter, and the network queues packets for seconds from `queue_start` on.
+double score_bounds_after_network_queue(std::string_view queue_start) {
+  sim::Scenario scenario = make_test_scenario(
+      fmt::format("{{at = '0s', kind = 'congestion', direction = 'forward', utilization = 0.7, "
+                  "queue_mean = '300us'}},"
+                  "{{at = '{}', duration = '3m', kind = 'congestion', utilization = 1, "
+                  "queue_mean = '300ms'}}",
+                  queue_start),
+      "duration = '3h'\nwarmup = '2h'");
+  for (sim::Server& server : scenario.servers) {
+    server.service_time = 100us;
+  }
+  return score_simulation(sim::declare_min_delays(scenario, 0.94))
+      .fleet.bound_within_target.value();
+}
+
+TEST(LoadSheddingTest, HostsBehindForwardJitterRecoverFromAQueueInTheNetwork) {
+  EXPECT_GT(score_bounds_after_network_queue("10m"), 0.95);
+}
+
+TEST(LoadSheddingTest, HostsBehindForwardJitterRecoverFromAQueueJustAfterTheirStart) {
+  EXPECT_OPEN_BUG(score_bounds_after_network_queue("1m"), testing::Gt(0.95), testing::Lt(0.8),
+                  "journal/bug-forward-jitter-keeps-low-rate.md");
 }
 
 TEST(LoadSheddingTest, WholeOverloadedFleetKeepsNarrowBoundsAsItsSampleDoes) {

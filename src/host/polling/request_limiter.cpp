@@ -53,6 +53,10 @@ constexpr int kLossMemoryReplyCount = 4;
 
 /// At the load that UtilizationController keeps, waits of this many service times are no overload.
 constexpr double kMaxControlledQueueLength = 8;
+/// Forward jitter in the network looks like the target load at any rate. So this many replies in a
+/// row at the regular rate keep a halving from starting the control, for kCapacityMemory.
+constexpr int kSustainedReplyCount = 256;
+constexpr Duration kCapacityMemory = 10min;
 /// A reported wait costs no accuracy, so its target only keeps the buffer from filling. A request
 /// matches if it waited for at most this many service times, or kMinReportedWait.
 constexpr int kMaxMatchedQueueLength = 4;
@@ -89,6 +93,7 @@ void RequestLimiter::record_burst_request(CounterTime now, Duration poll_interva
 
 void RequestLimiter::record_reply(const ReplyTiming& reply, double demand, Duration poll_interval) {
   update_rate(reply, demand, poll_interval);
+  update_capacity_evidence(reply.receive_time);
   update_resume_time();
 }
 
@@ -116,8 +121,8 @@ void RequestLimiter::update_rate(const ReplyTiming& reply, double demand, Durati
       reply.follows_loss ? kLossMemoryReplyCount : std::max(lossy_reply_count_ - 1, 0);
   if (gap < Duration::zero() && -gap > kMaxRequestInterval) [[unlikely]] {
     // The counter has jumped backward.
-    last_halving_time_ = saturation_end_time_ = jitter_end_time_ = pause_end_time_ =
-        CounterTime::min();
+    last_halving_time_ = saturation_end_time_ = capacity_end_time_ = jitter_end_time_ =
+        pause_end_time_ = CounterTime::min();
   }
   const bool has_load_evidence =
       overloaded_reply_count_ > 0 || reply.server_load == ServerLoad::kBusy;
@@ -164,6 +169,14 @@ void RequestLimiter::update_rate(const ReplyTiming& reply, double demand, Durati
   }
 }
 
+void RequestLimiter::update_capacity_evidence(CounterTime now) {
+  sustained_reply_count_ =
+      limit_.rate < 1 ? 0 : std::min(sustained_reply_count_ + 1, kSustainedReplyCount);
+  if (sustained_reply_count_ == kSustainedReplyCount) {
+    capacity_end_time_ = now + kCapacityMemory;
+  }
+}
+
 std::optional<DelayMatch> RequestLimiter::find_control_input(const ReplyTiming& reply) const {
   if (!utilization_controller_.is_active()) [[likely]] {
     return std::nullopt;
@@ -206,7 +219,8 @@ void RequestLimiter::halve_rate(const ReplyTiming& reply, Duration poll_interval
     saturation_end_time_ = reply.receive_time + kServerMemory;
   }
   if (utilization_controller_.is_active() || is_buffer_full ||
-      (rate < 1 && !utilization_controller_.is_load_below_target())) {
+      (rate < 1 && reply.receive_time >= capacity_end_time_ &&
+       !utilization_controller_.is_load_below_target())) {
     utilization_controller_.activate(rate, std::min(min_rate, 1.0));
   }
 }

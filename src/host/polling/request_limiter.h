@@ -75,6 +75,7 @@ class RequestLimiter {
   [[nodiscard]] std::optional<DelayMatch> find_control_input(const ReplyTiming& reply) const;
   void update_rate(const ReplyTiming& reply, double demand, Duration poll_interval);
   void update_resume_time();
+  void update_capacity_evidence(CounterTime now);
   void halve_rate(const ReplyTiming& reply, Duration poll_interval, bool is_buffer_full);
   /// Updates the statistics of the residence time.
   [[nodiscard]] bool detect_reported_queue(Duration residence_time);
@@ -98,6 +99,10 @@ class RequestLimiter {
   double loss_share_ = 0;
   /// The number of further replies for which the last halving counts.
   int overloaded_reply_count_ = 0;
+  /// The number of replies since the rate was last below 1, up to a maximum.
+  int sustained_reply_count_ = 0;
+  /// Until then, the server counts as one that has the capacity for the regular polls.
+  CounterTime capacity_end_time_ = CounterTime::min();
   /// When the last halving took effect.
   CounterTime last_halving_time_ = CounterTime::min();
   /// The lowest positive residence time.
