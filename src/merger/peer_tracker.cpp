@@ -65,6 +65,8 @@ SliceSet PeerTracker::observe_status(std::size_t index, const MergerStatus& stat
                                      std::uint32_t own_source_count, std::int64_t time_ns,
                                      SliceQueues& queues) {
   Peer& peer = peers_[index];
+  peer.has_new_status =
+      peer.has_new_status || !peer.has_run || (peer.status && status != *peer.status);
   peer.has_run = true;
   const bool was_reachable = std::exchange(peer.is_reachable, true);
   if (!was_reachable) {
@@ -114,7 +116,9 @@ void PeerTracker::record_heartbeat(Peer& peer, const MergerStatus& status, bool 
                     (!peer.is_restarted || status.stored_count != 0))) {
     peer.is_catching_up = false;
   }
-  if (is_usable && !peer.is_catching_up && (has_changed || (is_at_end && status.is_finished))) {
+  // A peer that exited before this run knows nothing of the late events since.
+  const bool has_exited = is_at_end && status.is_finished && peer.has_new_status;
+  if (is_usable && !peer.is_catching_up && (has_changed || has_exited)) {
     peer.heartbeat_time_ns = time_ns;
   }
   // A restart raises `next_slice` without storing a slice.
@@ -259,7 +263,7 @@ std::vector<std::uint32_t> PeerTracker::list_unavailable_mergers() const {
 bool PeerTracker::have_all_finished() const {
   return std::ranges::all_of(peers_, [this](const Peer& peer) {
     return is_own(peer) || !peer.is_available ||
-           (peer.status && peer.status->next_slice >= options_.slices.end &&
+           (peer.has_new_status && peer.status->next_slice >= options_.slices.end &&
             peer.status->first_pending_slice >= options_.slices.end);
   });
 }

@@ -74,7 +74,8 @@ class PeerTracker {
     bool is_reachable = false;
     bool has_run = true;
     bool is_available = true;     ///< Its slices are left to it.
-    bool has_heartbeat = false;   ///< Its status has changed while this run watched it.
+    bool has_heartbeat = false;   ///< One of its runs has advanced while this one watched it.
+    bool has_new_status = false;  ///< Its status was written after this run's start.
     bool is_restarted = false;    ///< Its run has replaced one that had a heartbeat.
     bool is_catching_up = false;  ///< Its heartbeats do not count yet.
     std::int64_t max_next_slice = 0;

@@ -286,6 +286,29 @@ TEST(SliceSchedulerCheckpointTest, ResumedRunRestoresAMissingSliceThatItHoldsFor
   EXPECT_EQ(scheduler.start_job().value_or(SliceJob{}).slice_index, kMissingSlice);
 }
 
+TEST(SliceSchedulerCopyTest, MergerTakesOverAPeerThatExitedBeforeItsStart) {
+  SliceScheduler scheduler(
+      {.grid = {10}, .slices = {0, 2}, .merger_count = 2, .takeover_timeout_ns = 100}, 0);
+  const MergerStatus status{.merger_index = 1,
+                            .merger_count = 2,
+                            .heartbeat_count = 1,
+                            .next_slice = 2,
+                            .is_finished = true};
+  std::set<std::int64_t> owned_slices;
+  for (std::int64_t now_ns = 1000; now_ns < 2000 && !scheduler.is_finished(); now_ns += 10) {
+    scheduler.observe_peer(1, &status);
+    scheduler.advance_time(now_ns);
+    while (const std::optional<SliceJob> job = scheduler.start_job()) {
+      if (job->is_owner) {
+        owned_slices.insert(job->slice_index);
+      }
+      scheduler.finish_job(*job, {});
+    }
+  }
+  EXPECT_TRUE(scheduler.is_finished());
+  EXPECT_THAT(owned_slices, testing::ElementsAre(0, 1));
+}
+
 TEST(SliceSchedulerCopyTest, SliceCountsAsQueuedWhileItRunsOrAwaitsItsRetry) {
   SliceScheduler scheduler({.grid = {10}, .slices = {0, 1}, .resumed_slice = 1}, 0);
   scheduler.advance_time(1000);
