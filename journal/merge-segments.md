@@ -83,11 +83,58 @@ What failed:
 - At one event a nanosecond, two small digits are no faster than one of 14 bits.
 - 8 and 20 events for each visit to a run are as fast as 12. With 28, a range leaves the second-level cache, which costs 1.3 ns.
 
+## In a whole merger
+
+`perf record` of `curlewctl stream` after its handshakes, with 4,000 sources over TLS, in three runs of `benchmarks/stream/run.sh local`. [Retrieval](stream-retrieval.md#in-a-whole-merger) has the other threads.
+The machine's load was 15 to 45. Every event of every run was checked.
+
+| Run | Options | Events in a block |
+| --- | --- | --- |
+| Backlog | `--rate 400e6 --duration 4 --threads 4` | 1,850 |
+| Large slice | `--rate 8e9 --duration 0.1 --slice-length 0.1 --threads 16` | 4,096 |
+| Low rate | `--rate 40e6 --duration 10 --threads 6` | 185 |
+
+| Nanoseconds an event, before and after, from mergers that ran at the same time | Backlog | Low rate |
+| --- | --- | --- |
+| Retrieving threads | 3.9, 3.8 | 22.8, 22.0 |
+| Zstandard | 2.3, 2.3 | 15.2, 14.1 |
+| Curlew's code in the other threads | 12.8, 12.6 | 23.4, 18.5 |
+| The kernel in those: fresh pages, writing and locks | 1.6, 1.4 | 5.2, 3.9 |
+| libc, CRC-32, TBB and the rest | 1.6, 1.6 | 5.9, 4.6 |
+| Sum | 22.2, 21.7 | 72.5, 63.1 |
+
+The sort is 16% of the backlog, and gathering 12%. TBB's spinning is 1% of each, and polls, observations, manifests and checkpoints are not among the 50 largest items.
+2,000 live sources with 20 million events a second have the low rate's profile, at 58 ns an event.
+
+The next table's large slice was in the past, and was timed from the end of the first listing.
+
+| Cause | Change | Gain by itself, in three runs |
+| --- | --- | --- |
+| A block of over 128 events was a run of its own: an allocation, a step in every search, and a first event without vectors. | Blocks of up to 512 join a chunk, with one addition for each word. | Low rate: 5.3, 6.8 and 5.7% of the CPU time, and a quarter of the memory |
+| All threads allocate, or free, in the same step, and slept on the pool's mutex. | Each has free lists, and they exchange 16 blocks at a time. | Large slice: 9, 10 and 13% of the CPU time, and 0.07 to 0.19 s. Low rate: 2 to 5%. |
+| One thread still writes the previous round while the others encode, so 32 segments took three waves on 16 threads. | From 8 threads on, a round has a multiple of the other threads. | Large slice: 0.04, 0.09 and 0.07 s |
+| Each key's load followed the previous key's count. | Four keys are loaded at a time. | 0 to 15% of the sort, 4% in the median of six pairs |
+
+| After the handshakes, with the seeds 11 to 13 and the changes to retrieval | Before | After |
+| --- | --- | --- |
+| Backlog, core-seconds, at the same time | 33.1, 33.8, 36.5 | 32.0, 33.1, 36.0 |
+| Large slice, core-seconds, alternately | 18.4, 17.8, 18.4 | 16.8, 17.2, 17.0 |
+| Large slice, seconds to the exit | 1.73, 2.14, 1.80 | 1.43, 1.49, 1.84 |
+| Low rate, core-seconds, at the same time; the first slices were late | 35.7, 33.6, 30.3 | 33.1, 29.5, 27.3 |
+
+What failed:
+
+- Gathering with 5 or 6 prefetched lines, other distances, or a second prefetch into the second-level cache is within 4%. With 3 lines it is a quarter slower.
+- Sorting by the highest bits first, and then each bucket in the first-level cache, takes 3.5 ns instead of 3.0. Computing 32 targets before moving their keys gains 0.1 ns.
+- A Zstandard block for each plane from 64 bytes on, instead of 256, decodes the benchmark's blocks of 185 events in 1.0 us instead of 2.6. With Poisson times and bounds that grow by 15 ppm it takes 3.5 instead of 2.9, and writers take a third longer.
+- Without Huffman coding those blocks decode in 0.3 us, which would save a fifth of the low rate's CPU time. The stamp files would grow by 3% for the benchmark, and by 26% for Poisson times. Not chosen.
+
 ## What stands in the way
 
-- **The 2 s.** A whole merger took 2.76 s and 22 core-seconds for the large slice on a separate AMD machine, with retrieval and storage, against 11.5 s before. The merge's own share was not measured there.
+- **The 2 s.** The large slice takes 1.4 to 1.8 s here. A separate AMD machine took 2.76 s before the changes above. One thread writes the file: 0.57 s in memory and about 0.2 s for its CRC-32, beside a merge of about 0.9 s. Combining the segments' checksums would save the 0.2 s; not built.
+- **Fresh pages.** Each merge has its own pool, and zeroing it is 2 to 3% of the low rate. A pool that outlasts merges would hold memory outside `MergeQueue`'s count.
 - **Short slices.** A merger takes 27 ns an event for slices of 20 ms from 1,000 directories. The sort takes 5.8, at one event a nanosecond, and zeroing fresh pages about 2, because each merge has its own pool.
-- **Small blocks.** Zstandard takes 12 to 13 us for a block of 1,500 events, as for one of 4,096. A third of that builds Huffman tables. Only another stamp format would lower it.
+- **Small blocks.** Zstandard takes 12 to 13 us for a block of 1,500 events, as for one of 4,096. A third of that builds Huffman tables. For 185 events it takes 3.4 us, and 60% builds them. Only another stamp format would lower it.
 - **40,000 sources.** A segment then has 26 events of each, so the search and the first event of each run take 10 ns, and gathering 6.5. The format fixes the size of a segment.
 - **Disorder.** A file that declares any goes through records of 40 bytes, which costs about 25 ns.
 - **Few clocks.** A slice of one host is marked event by event, and takes 46 ns. One thread decodes a file, at about 5 ns an event.

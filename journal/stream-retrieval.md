@@ -79,3 +79,25 @@ The share will be higher on a live merger with few events for each source, and t
 
 **What stands in the way** of the handshake's limit is the group P-384, which the machine's TLS policy prefers and OpenSSL 3.0 computes with generic code. Curlew does not override the policy.
 For small slices it is libcurl's work for each transfer. Fewer requests would need one range for several slices, which only a single merger could use, because mergers take the slices in turn.
+
+## In a whole merger
+
+[The merge's journal](merge-segments.md#in-a-whole-merger) describes the runs. These are shares of a merger's CPU time after its handshakes, before and after the changes of both files.
+
+| Retrieving threads | Backlog | Low rate |
+| --- | --- | --- |
+| The kernel | 4.9%, 5.1% | 7.0%, 8.2% |
+| libcurl | 2.9%, 2.8% | 7.4%, 8.5% |
+| libc, for allocation and copies | 3.7%, 3.6% | 7.2%, 7.9% |
+| OpenSSL | 3.7%, 4.0% | About 4.2%, 4.7% |
+| Curlew | 1.3%, 1.3% | 3.7%, 4.0% |
+| zlib | 0.3%, 0 | About 1.1%, 0 |
+| All | 17.5%, 17.7% | 31.5%, 34.9% |
+
+| Change | Gain by itself |
+| --- | --- |
+| libdeflate checks the blocks' headers | 22 ns a header instead of 154. That is 1% of the low rate, which is within the noise of whole runs. |
+| The threads close their connections concurrently at the exit | One thread took 0.3 core-seconds for 4,000. From the end of the first listing to the exit, the large slice took 1.13, 1.38 and 1.21 s instead of 1.32, 1.31 and 1.42, with the smaller changes. |
+
+**40 million events a core-second is missed with the start.** The backlog gives 44 to 50 million without it, and 32 to 34 million with it. Its handshakes take 14 to 15 core-seconds of the 40 that the target allows, and libcrypto has 80% of them.
+The low rate gives 12 to 15 million. Its 5,000 events for each source and slice cost 110 us of requests, and no function of Curlew has more than 0.4% of the process in them.
