@@ -5,4 +5,4 @@
 - **Cause.** A round ends where the first input runs out of decoded events, so every input decoded its first block at the start.
 - **Fix.** A file's first block header and its disorder give a lower bound of its times, and it stays unread until a round reaches that. The same merge takes 168 MiB, against 128 for one file.
   Files with counter events, salvaged ones and other formats have no such bound.
-- **Test.** `StampSeriesTest.DecodesOnlyFilesNearTheMergedTime`.
+- **Test.** `StampSeriesTest.DecodesOnlyFilesNearTheMergedTime`, and `tests/system/test_merge_memory.py`.

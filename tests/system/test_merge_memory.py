@@ -1,10 +1,9 @@
-"""Expected failures in which memory grows with the length of the input."""
+"""The memory of `curlewctl merge` does not grow with the length of a rotated series."""
 
 import re
 import subprocess
 from pathlib import Path
 
-from open_bug import expect_open_bug
 from programs import run_program, start_program
 
 
@@ -25,9 +24,4 @@ def measure_merge_memory_mib(directory: Path, file_count: int) -> float:
 def test_memory_of_merge_does_not_grow_with_consecutive_files(tmp_path: Path) -> None:
     few_files_mib = measure_merge_memory_mib(tmp_path / "few", 2)
     growth_mib = measure_merge_memory_mib(tmp_path / "many", 6000) - few_files_mib
-    expect_open_bug(
-        growth_mib,
-        is_correct=growth_mib < 30,
-        has_symptom=growth_mib >= 30,
-        journal_file="journal/bug-merge-memory-grows-with-files.md",
-    )
+    assert growth_mib < 30
