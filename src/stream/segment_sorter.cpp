@@ -34,7 +34,8 @@ template <std::size_t kStride>
 [[gnu::always_inline]] inline std::size_t encode_row_keys(
     const std::uint64_t* words, std::size_t count, std::uint64_t max_offset_ns,
     std::uint64_t common_bits, unsigned time_shift, std::uint64_t* keys, std::uint64_t* event_ids) {
-  using Fields [[gnu::vector_size(sizeof(Lanes))]] = std::int16_t;
+  using Fields [[gnu::vector_size(sizeof(Lanes))]] = std::uint16_t;
+  using SignedFields [[gnu::vector_size(sizeof(Lanes))]] = std::int16_t;
   constexpr std::uint64_t kExcessBits = (PackedEvents::kDistanceMask - RowKey::kDistanceMask) *
                                         (std::uint64_t{1} << PackedEvents::kEarliestShift |
                                          std::uint64_t{1} << PackedEvents::kLatestShift);
@@ -65,7 +66,8 @@ template <std::size_t kStride>
     }
     const Fields differences =
         reinterpret_cast<Fields>(current) - reinterpret_cast<Fields>(previous);
-    const auto stored = reinterpret_cast<Lanes>((differences + differences) ^ differences >> 15);
+    const auto signs = reinterpret_cast<Fields>(reinterpret_cast<SignedFields>(differences) >> 15);
+    const auto stored = reinterpret_cast<Lanes>((differences + differences) ^ signs);
     all_bits |= stored;
     store_lanes(((current & PackedEvents::kTimeMask) << time_shift) + common_bits +
                     (stored >> PackedEvents::kEarliestShift & RowKey::kDistanceMask) +
