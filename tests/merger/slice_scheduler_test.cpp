@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "stream_model.h"
+#include "support/open_bug.h"
 
 namespace curlew::stream_model {
 namespace {
@@ -307,6 +308,24 @@ TEST(SliceSchedulerCopyTest, MergerTakesOverAPeerThatExitedBeforeItsStart) {
   }
   EXPECT_TRUE(scheduler.is_finished());
   EXPECT_THAT(owned_slices, testing::ElementsAre(0, 1));
+}
+
+TEST(SliceSchedulerCopyTest, MergerRevisesTheSlicesOfAPeerThatExitedDuringItsRun) {
+  SliceScheduler scheduler(
+      {.grid = {10}, .slices = {0, 2}, .merger_count = 2, .takeover_timeout_ns = 100}, 0);
+  MergerStatus status{.merger_index = 1, .merger_count = 2, .heartbeat_count = 1, .next_slice = 2};
+  for (std::int64_t now_ns = 1000; now_ns < 2000; now_ns += 10) {
+    scheduler.observe_peer(1, &status);
+    status.is_finished = true;
+    scheduler.advance_time(now_ns);
+    while (const std::optional<SliceJob> job = scheduler.start_job()) {
+      scheduler.finish_job(*job, {});
+    }
+  }
+  scheduler.request_check(1);
+  const SliceJob job = scheduler.start_job().value_or(SliceJob{});
+  ASSERT_EQ(job.slice_index, 1);
+  EXPECT_OPEN_BUG(job.is_owner, true, false, "journal/bug-exited-merger-keeps-its-slices.md");
 }
 
 TEST(SliceSchedulerCopyTest, SliceCountsAsQueuedWhileItRunsOrAwaitsItsRetry) {

@@ -148,6 +148,17 @@ TEST(LoadSheddingTest, WholeOverloadedFleetKeepsNarrowBoundsAsItsSampleDoes) {
               fleet_score.fleet.bound_within_target.value(), 0.05);
 }
 
+TEST(LoadSheddingTest, FleetThatGrowsIntoAnOverloadKeepsNarrowBounds) {
+  sim::Scenario fleet = remove_background_hosts(load_scale_scenario("overload-2000-1ms", 800));
+  fleet.duration = 14min;
+  fleet.warmup = 12min;
+  fleet.events =
+      make_test_scenario("{at = '0s', duration = '6m', kind = 'restart', mode = 'reboot'}").events;
+  fleet.events[0].hosts = sim::HostRange{160, 799};
+  EXPECT_OPEN_BUG(score_simulation(fleet).fleet.bound_within_target.value(), testing::Gt(0.85),
+                  testing::Gt(0.4), "journal/bug-late-overload-starves-new-hosts.md");
+}
+
 TEST(LoadSheddingTest, HostsThatRestartOneByOneReturnToTheirShare) {
   sim::Scenario fleet = remove_background_hosts(load_scale_scenario("overload-40000-50us", 400));
   fleet.duration = 20min;

@@ -317,16 +317,19 @@ TEST_F(ReplacedDirectoryTest, RunningWriterStopsTheWatermark) {
 }
 
 TEST_F(ReplacedDirectoryTest, WriterThatClosesInTheOldDirectoryStopsTheWatermark) {
+  std::int64_t watermark_ns = 0;
   {
     ManualWriter writer(get_path("feed.stamps"), 168);
     write_seconds(writer, 0, 1);
     publish(get_time_ns(2));
+    watermark_ns = list_interval({}).watermark_ns;
     replace_directory();
     write_seconds(writer, 2, 3);
     writer.finish_series();
   }
   publish(get_time_ns(9));
-  EXPECT_LE(list_interval({}).watermark_ns, get_time_ns(2));
+  EXPECT_LE(watermark_ns, get_time_ns(2));
+  EXPECT_EQ(list_interval({}).watermark_ns, watermark_ns);
   for (const auto& entry : std::vector(std::filesystem::directory_iterator(get_old_path()), {})) {
     rename(entry.path(), get_path() / entry.path().filename());
   }
@@ -356,6 +359,26 @@ TEST_F(ReplacedDirectoryTest, RestartedPublisherFindsTheRunningWriter) {
     publish(get_time_ns(9));
     EXPECT_EQ(list_interval({}).watermark_ns, get_time_ns(2));
   }
+}
+
+TEST_F(ReplacedDirectoryTest, RemovedCopyOfAnotherDirectorysFileDoesNotStopTheWatermark) {
+  const std::filesystem::path other_path = archive_.get_path();
+  create_directory(other_path / kIndexDirectoryName);
+  {
+    ManualWriter writer(other_path / "feed.stamps", 168);
+    write_seconds(writer, 0, 2);
+    copy_file(other_path / "feed.00000000.open.stamps", get_file_path(0));
+    publish(get_time_ns(3));
+    publish(get_time_ns(9));
+    remove(get_file_path(0));
+    writer.finish_series();
+  }
+  publish(get_time_ns(15));
+  EXPECT_OPEN_BUG(list_interval({}).watermark_ns, get_time_ns(15), testing::Le(get_time_ns(9)),
+                  "journal/bug-foreign-file-stops-watermark.md");
+  restart_publisher();
+  publish(get_time_ns(15));
+  EXPECT_EQ(list_interval({}).watermark_ns, get_time_ns(15));
 }
 
 TEST_F(ReplacedDirectoryTest, RestartedPublisherMissesAWriterThatHasEnded) {

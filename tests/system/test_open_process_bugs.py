@@ -158,3 +158,40 @@ def count_udp_sockets(process_id: int) -> int:
     udp_targets = {f"socket:[{row.split()[9]}]" for row in rows}
     paths = Path(f"/proc/{process_id}/fd").iterdir()
     return sum(Path(os.path.realpath(path)).name in udp_targets for path in paths)
+
+
+# The child reports the lock once the kernel has closed its killed parent's descriptors.
+KILL_AFTER_FORK = """
+import fcntl, select, signal, struct
+parent = os.pidfd_open(os.getpid())
+if os.fork():
+    os.kill(os.getpid(), signal.SIGKILL)
+select.select([parent], [], [])
+with open("stamps") as file:
+    request = struct.pack("hhqqi4x", fcntl.F_RDLCK, 0, 2**62, 1, 0)
+    is_locked = fcntl.fcntl(file, fcntl.F_OFD_GETLK, request)[0] != fcntl.F_UNLCK
+print("locked" if is_locked else "unlocked", flush=True)
+os._exit(0)
+"""
+
+
+@requires_mount_namespace
+def test_child_of_a_killed_writer_holds_no_lock_on_overlayfs(tmp_path: Path) -> None:
+    def read_lock_state(mount_options: str) -> str:
+        setup = (
+            f"mount -t tmpfs none {tmp_path}; cd {tmp_path}; mkdir lower upper work output; "
+            f'mount {mount_options} none output; cd output; exec "$@"'
+        )
+        return run_program(
+            *("/usr/bin/unshare", "--mount", "sh", "-ec", setup, "sh"),
+            *(sys.executable, "-Bc", PREAMBLE + KILL_AFTER_FORK),
+        ).stdout.strip()
+
+    assert read_lock_state("-t tmpfs") == "unlocked"
+    state = read_lock_state("-t overlay -o lowerdir=lower,upperdir=upper,workdir=work")
+    expect_open_bug(
+        state,
+        is_correct=state == "unlocked",
+        has_symptom=state == "locked",
+        journal_file="journal/bug-forked-child-keeps-lock-on-overlayfs.md",
+    )
