@@ -56,10 +56,10 @@ void NewSliceRouter::reclaim_slices(const PeerTracker& peers, std::int64_t time_
                                     SliceQueues& queues) {
   std::erase_if(delegations_, [&](const auto& entry) {
     const auto& [slice, delegation] = entry;
-    const MergerStatus* status = peers.find_live_status(delegation.merger_index);
-    const bool is_reclaimed =
-        status == nullptr || status->run_id != delegation.run_id ||
-        (time_ns - delegation.time_ns > options_.takeover_timeout_ns && status->next_slice > slice);
+    const MergerStatus* status = peers.find_last_status(delegation.merger_index);
+    const bool is_reclaimed = status == nullptr || status->run_id != delegation.run_id ||
+                              (time_ns - delegation.time_ns > peers.get_silence_timeout_ns() &&
+                               status->next_slice > slice);
     if (is_reclaimed) {
       assigned_slices_.insert_or_assign(slice, options_.merger_index);
       queues.add_range(QueueKind::kNew, {slice, slice + 1});

@@ -112,8 +112,13 @@ void PeerTracker::record_heartbeat(Peer& peer, const MergerStatus& status, bool 
   }
   peer.has_heartbeat = peer.has_heartbeat || (has_changed && !is_new_run);
   const bool is_at_end = status.next_slice >= options_.slices.end;
-  if (is_at_end || (status.next_slice >= sampled_slices_[1] &&
-                    (!peer.is_restarted || status.stored_count != 0))) {
+  // A busy peer's `next_slice` waits for its jobs. A blocked one also skips the slices that others
+  // have started, but merges nothing.
+  const bool has_merged =
+      peer.status && !is_new_run && status.progress_count != peer.status->progress_count;
+  const std::int64_t reached_slice = has_merged ? status.next_unstarted_slice : status.next_slice;
+  if (is_at_end ||
+      (reached_slice >= sampled_slices_[1] && (!peer.is_restarted || status.stored_count != 0))) {
     peer.is_catching_up = false;
   }
   // A peer that exited before this run knows nothing of the late events since.
@@ -122,10 +127,12 @@ void PeerTracker::record_heartbeat(Peer& peer, const MergerStatus& status, bool 
     peer.heartbeat_time_ns = time_ns;
   }
   // A restart raises `next_slice` without storing a slice.
-  if (!peer.is_catching_up) {
-    if (!peer.status || status.next_slice > peer.max_next_slice) {
+  if (!peer.is_catching_up || status.stored_count != 0) {
+    // A takeover lowers `next_slice`, so it can rise without reaching `max_next_slice`.
+    if (!peer.status ||
+        status.next_slice > std::min(peer.max_next_slice, peer.status->next_slice)) {
       peer.progress_time_ns = peer.advance_time_ns = time_ns;
-    } else if (status.progress_count != peer.status->progress_count) {
+    } else if (has_merged) {
       peer.progress_time_ns = time_ns;
     }
     peer.max_next_slice = std::max(peer.max_next_slice, status.next_slice);
@@ -143,11 +150,11 @@ void PeerTracker::observe_job(std::int64_t slice, const SliceQueues::RunningJob&
   }
 }
 
-bool PeerTracker::is_progressing(const Peer& peer, const OwnProgress& own,
+bool PeerTracker::is_progressing(const Peer& peer, std::int64_t job_duration_ns,
                                  std::int64_t time_ns) const {
   const std::int64_t stall_timeout_ns = std::max(kStallTimeoutFactor * options_.takeover_timeout_ns,
-                                                 kStallJobFactor * own.job_duration_ns);
-  return time_ns - peer.heartbeat_time_ns <= options_.takeover_timeout_ns &&
+                                                 kStallJobFactor * job_duration_ns);
+  return time_ns - peer.heartbeat_time_ns <= silence_timeout_ns_ &&
          time_ns - peer.progress_time_ns <= stall_timeout_ns &&
          (time_ns - peer.advance_time_ns) / kStallAdvanceFactor <= stall_timeout_ns;
 }
@@ -155,16 +162,17 @@ bool PeerTracker::is_progressing(const Peer& peer, const OwnProgress& own,
 void PeerTracker::update_availability(const OwnProgress& own, std::int64_t time_ns,
                                       SliceQueues& queues) {
   max_own_slice_ = std::max(max_own_slice_, own.next_slice);
-  if (time_ns >= sample_time_ns_) {
+  silence_timeout_ns_ = std::max(options_.takeover_timeout_ns, own.job_duration_ns);
+  if (time_ns - sample_time_ns_ >= silence_timeout_ns_) {
     sampled_slices_ = {max_own_slice_, sampled_slices_[0]};
-    sample_time_ns_ = time_ns + options_.takeover_timeout_ns;
+    sample_time_ns_ = time_ns;
   }
   for (std::size_t index = 0; index < peers_.size(); ++index) {
     Peer& peer = peers_[index];
     if ((peer.status ? peer.status->next_slice : own.first_new_slice) >= max_own_slice_) {
       peer.progress_time_ns = peer.advance_time_ns = time_ns;
     }
-    const bool is_available = is_own(peer) || is_progressing(peer, own, time_ns);
+    const bool is_available = is_own(peer) || is_progressing(peer, own.job_duration_ns, time_ns);
     if (!is_available) {
       peer.is_catching_up = true;
       peer.heartbeat_time_ns = -kStreamLimit;
@@ -207,9 +215,13 @@ bool PeerTracker::is_preferred_holder(std::int64_t slice) const {
 }
 
 const MergerStatus* PeerTracker::find_live_status(std::size_t index) const {
+  return is_reachable(index) ? find_last_status(index) : nullptr;
+}
+
+const MergerStatus* PeerTracker::find_last_status(std::size_t index) const {
   const Peer& peer = peers_[index];
-  return peer.is_available && peer.is_reachable && peer.has_heartbeat && !peer.is_catching_up &&
-                 peer.status && is_compatible(index, *peer.status)
+  return peer.is_available && peer.has_heartbeat && !peer.is_catching_up && peer.status &&
+                 is_compatible(index, *peer.status)
              ? &*peer.status
              : nullptr;
 }

@@ -9,6 +9,9 @@
 // Invariant: a peer owns slices only while it makes progress on current ones. After a restart or a
 // takeover, it must first catch up, and a restarted one must also store a revision.
 //
+// Invariant: load alone neither starts nor prolongs a takeover. Each timeout, and the lag that
+// counts as caught up, is at least the duration of a job, which is what a false takeover costs.
+//
 // Invariant: a peer's return costs only the slices that either side has handled meanwhile.
 
 namespace curlew {
@@ -26,7 +29,7 @@ class PeerTracker {
   struct OwnProgress {
     std::int64_t next_slice = 0;       ///< Without the delegated slices.
     std::int64_t first_new_slice = 0;  ///< A takeover leaves the earlier ones to the repair.
-    std::int64_t job_duration_ns = 0;  ///< Of its last new slice, or of a running one if longer.
+    std::int64_t job_duration_ns = 0;  ///< Of its recent new slices, or of a running one.
   };
 
   explicit PeerTracker(const SchedulerOptions& options);
@@ -42,12 +45,16 @@ class PeerTracker {
   void observe_job(std::int64_t slice, const SliceQueues::RunningJob& job);
   void update_availability(const OwnProgress& own, std::int64_t time_ns, SliceQueues& queues);
 
+  /// Returns for how long a peer's heartbeats may be absent at the current load.
+  [[nodiscard]] std::int64_t get_silence_timeout_ns() const { return silence_timeout_ns_; }
   /// Returns the number of available mergers that precede this one for the slice.
   [[nodiscard]] std::uint32_t get_rank(std::int64_t slice) const;
   /// Returns whether this merger holds the slice even while all are available.
   [[nodiscard]] bool is_preferred_holder(std::int64_t slice) const;
   /// Returns the status of an available, reachable peer that has had a heartbeat, or null.
   [[nodiscard]] const MergerStatus* find_live_status(std::size_t index) const;
+  /// Returns the last status of an available peer, even if a later read has failed, or null.
+  [[nodiscard]] const MergerStatus* find_last_status(std::size_t index) const;
   /// Returns the status of the first live peer in the slice's order, or null.
   [[nodiscard]] const MergerStatus* find_successor(std::int64_t slice) const;
   /// Returns the status of a live peer that has taken over the slice and has started it, or null.
@@ -93,16 +100,17 @@ class PeerTracker {
   }
   void record_heartbeat(Peer& peer, const MergerStatus& status, bool is_usable,
                         std::int64_t time_ns) const;
-  [[nodiscard]] bool is_progressing(const Peer& peer, const OwnProgress& own,
+  [[nodiscard]] bool is_progressing(const Peer& peer, std::int64_t job_duration_ns,
                                     std::int64_t time_ns) const;
 
   SchedulerOptions options_;
   std::vector<Peer> peers_;
   std::int64_t max_own_slice_ = 0;  ///< A takeover lowers this merger's next slice, but not this.
-  /// That value at the last two multiples of the takeover timeout. A peer has caught
-  /// up once it has passed the earlier one.
+  /// That value at the last two samples, which are a silence timeout apart. A peer has caught up
+  /// once it has started its slices before the earlier one.
   std::array<std::int64_t, 2> sampled_slices_{};
-  std::int64_t sample_time_ns_ = 0;
+  std::int64_t sample_time_ns_ = -kStreamLimit;
+  std::int64_t silence_timeout_ns_ = 0;
 };
 
 }  // namespace curlew

@@ -228,8 +228,10 @@ SliceJob SliceScheduler::make_job(std::int64_t slice, QueueKind kind) {
 void SliceScheduler::finish_job(const SliceJob& job, const SliceOutcome& outcome) {
   const SliceRange slice{job.slice_index, job.slice_index + 1};
   const SliceQueues::RunningJob running_job = queues_.finish_job(job.slice_index);
-  if (job.kind == JobKind::kNew) {
-    new_job_duration_ns_ = elapsed_ns_ - running_job.start_time_ns;
+  // A takeover also queues slices that are stored already, whose jobs say nothing of the load.
+  if (job.kind == JobKind::kNew && outcome.stored_manifest) {
+    new_job_duration_ns_ =
+        std::max(elapsed_ns_ - running_job.start_time_ns, new_job_duration_ns_ / 2);
   }
   if (outcome.stored_manifest) {
     status_.add_change(slice);

@@ -82,6 +82,8 @@ class World : protected GroundTruth {
  protected:
   virtual void inject_further_fault() {}
   virtual void end_further_faults() {}
+  /// Returns whether merger `index` fails to read the status of `peer` in this tick.
+  virtual bool is_status_lost(std::size_t /*index*/, std::size_t /*peer*/) { return false; }
 
   Source& add_source(std::string name) {
     source_partitions_.push_back(0);
@@ -321,7 +323,8 @@ class World : protected GroundTruth {
         if (can_reach(index, peer)) {
           merger.tracker->observe_peer(peer, settings ? &*settings : nullptr);
         }
-        scheduler.observe_peer(peer, merger.reachable_peers[peer] ? &*status : nullptr);
+        const bool has_status = merger.reachable_peers[peer] && !is_status_lost(index, peer);
+        scheduler.observe_peer(peer, has_status ? &*status : nullptr);
       }
     }
     merger.tracker->update_scheduler(scheduler);

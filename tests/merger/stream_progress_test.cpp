@@ -13,6 +13,8 @@ struct TimedOptions {
   double slice_ticks = 1;          ///< The work of a slice's first merge.
   std::int64_t backlog_count = 0;  ///< The slices that are due at the start.
   std::int64_t slice_count = 100'000;
+  /// Every 2 s, some merger's statuses reach no peer, or it gets none, for up to this long.
+  std::size_t max_silence_ticks = 0;
 };
 
 /// The largest delays from a slice's end, in seconds.
@@ -27,6 +29,8 @@ class TimedWorld final : public World {
   TimedWorld(std::uint32_t seed, const TimedOptions& options)
       : World(seed, coverage_storage), options_(options) {
     mergers_.resize(options.merger_count);
+    send_times_ns_.resize(options.merger_count);
+    receive_times_ns_.resize(options.merger_count);
     create_sources(2);
     copy_count_ = 2;
     has_faults_ = loses_disks_ = false;
@@ -124,8 +128,18 @@ class TimedWorld final : public World {
     });
   }
 
+  bool is_status_lost(std::size_t index, std::size_t peer) override {
+    return now_ns_ < std::max(receive_times_ns_[index], send_times_ns_[peer]);
+  }
+
   void run_jobs(std::size_t index) override {
     Merger& merger = mergers_[index];
+    // The jobs saturate its link.
+    if (options_.max_silence_ticks != 0 && !merger.jobs.empty() &&
+        draw_index(2 * kTicksPerSecond * mergers_.size()) == 0) {
+      (draw_index(2) == 0 ? send_times_ns_ : receive_times_ns_)[index] =
+          now_ns_ + static_cast<std::int64_t>(draw_index(options_.max_silence_ticks)) * kTickNs;
+    }
     std::ranges::sort(merger.jobs, {},
                       [](const RunningJob& entry) { return entry.job.slice_index; });
     double budget_ticks = merger.speed;
@@ -158,7 +172,9 @@ class TimedWorld final : public World {
 
   static inline Coverage coverage_storage;
   TimedOptions options_;
-  std::map<std::int64_t, int> merge_efforts_;  ///< The started first merges, by slice.
+  std::vector<std::int64_t> send_times_ns_;     ///< Until then, a merger's statuses are lost.
+  std::vector<std::int64_t> receive_times_ns_;  ///< Until then, it reads no status.
+  std::map<std::int64_t, int> merge_efforts_;   ///< The started first merges, by slice.
 };
 
 TEST(StreamProgressTest, SlowMergerDelegatesItsBacklogAndNoSliceIsMergedTwice) {
@@ -187,6 +203,42 @@ TEST(StreamProgressTest, LongMergesCauseNoTakeover) {
         seed, {.merger_count = 3, .slice_ticks = 300, .backlog_count = 12, .slice_count = 12});
     world.finish_stream();
     EXPECT_EQ(world.count_repeated_merges(), 0);
+  });
+}
+
+TEST(StreamProgressTest, LostHeartbeatsOfBusyMergersRepeatFewMerges) {
+  for_each_seed(2, [](std::uint32_t seed) {
+    // A job takes 15 takeover timeouts at a load of 95%, and 24 at 150%.
+    constexpr std::int64_t kMergerCount = 32;
+    constexpr std::int64_t kSliceCount = 10 * kMergerCount;
+    const double slice_ticks = (seed % 2 == 0 ? 0.95 : 1.5) * kMergerCount * kTicksPerSlice;
+    TimedWorld world(seed, {.merger_count = kMergerCount,
+                            .slice_ticks = slice_ticks,
+                            .slice_count = kSliceCount,
+                            .max_silence_ticks = 60});
+    const double ticks = world.finish_stream();
+    EXPECT_LT(ticks, 15 * slice_ticks);
+    EXPECT_LT(world.count_repeated_merges(), kSliceCount / 50);
+  });
+}
+
+TEST(StreamProgressTest, PausedMergerReturnsDuringAnOverload) {
+  for_each_seed(2, [](std::uint32_t seed) {
+    TimedWorld world(seed, {.merger_count = 32, .slice_ticks = 1.2 * 32 * kTicksPerSlice});
+    const auto count_takeovers = [&world] {
+      std::size_t count = 0;
+      for (const Merger& merger : world.mergers_) {
+        count += merger.disk.status->unavailable_mergers.size();
+      }
+      return count;
+    };
+    world.run_for(40);
+    world.mergers_[seed % 32].is_paused = true;
+    world.run_for(60);
+    EXPECT_EQ(count_takeovers(), 31U);
+    world.mergers_[seed % 32].is_paused = false;
+    world.run_for(20);
+    EXPECT_EQ(count_takeovers(), 0U);
   });
 }
 
