@@ -377,12 +377,17 @@ TEST_F(SlowServerTest, RateStaysLowAfterAnOverloadWhileRequestsWait) {
   EXPECT_LT(get_rate(), 0.35);
 }
 
-TEST_F(SlowServerTest, OverloadAfterSustainedRegularPollsStartsNoControl) {
+TEST_F(SlowServerTest, ControlAfterSustainedRegularPollsKeepsAQuarterOfTheRate) {
   add_jittery_replies(300);
-  add_overload();
-  ASSERT_EQ(get_rate(), 0.625);
-  add_jittery_replies(30);
-  EXPECT_EQ(get_rate(), 1.25);
+  delay_match.reset();
+  for (int index = 0; index < 5; ++index) {
+    add_reply(50ms * (1 << index));
+  }
+  ASSERT_LT(get_rate(), 0.1);
+  for (int index = 0; index < 300; ++index) {
+    add_matched_replies(1, index % 3 == 0);
+    ASSERT_GE(get_rate(), 0.25);
+  }
 }
 
 TEST_F(SlowServerTest, RecurringOverloadAfterSustainedRegularPollsStartsTheControl) {

@@ -155,8 +155,7 @@ TEST(LoadSheddingTest, FleetThatGrowsIntoAnOverloadKeepsNarrowBounds) {
   fleet.events =
       make_test_scenario("{at = '0s', duration = '6m', kind = 'restart', mode = 'reboot'}").events;
   fleet.events[0].hosts = sim::HostRange{160, 799};
-  EXPECT_OPEN_BUG(score_simulation(fleet).fleet.bound_within_target.value(), testing::Gt(0.85),
-                  testing::Gt(0.4), "journal/bug-late-overload-starves-new-hosts.md");
+  EXPECT_GT(score_simulation(fleet).fleet.bound_within_target.value(), 0.85);
 }
 
 TEST(LoadSheddingTest, HostsThatRestartOneByOneReturnToTheirShare) {

@@ -54,8 +54,10 @@ constexpr int kLossMemoryReplyCount = 4;
 /// At the load that UtilizationController keeps, waits of this many service times are no overload.
 constexpr double kMaxControlledQueueLength = 8;
 /// Forward jitter in the network looks like the target load at any rate. So this many replies in a
-/// row at the regular rate keep a halving from starting the control, for kCapacityMemory.
+/// row at the regular rate keep the control at or above kMinSustainedRate, for the halvings within
+/// kCapacityMemory.
 constexpr int kSustainedReplyCount = 256;
+constexpr double kMinSustainedRate = 0.25;
 constexpr Duration kCapacityMemory = 10min;
 /// A reported wait costs no accuracy, so its target only keeps the buffer from filling. A request
 /// matches if it waited for at most this many service times, or kMinReportedWait.
@@ -219,9 +221,10 @@ void RequestLimiter::halve_rate(const ReplyTiming& reply, Duration poll_interval
     saturation_end_time_ = reply.receive_time + kServerMemory;
   }
   if (utilization_controller_.is_active() || is_buffer_full ||
-      (rate < 1 && reply.receive_time >= capacity_end_time_ &&
-       !utilization_controller_.is_load_below_target())) {
-    utilization_controller_.activate(rate, std::min(min_rate, 1.0));
+      (rate < 1 && !utilization_controller_.is_load_below_target())) {
+    const bool has_capacity = !is_buffer_full && reply.receive_time < capacity_end_time_;
+    utilization_controller_.activate(
+        rate, std::clamp(min_rate, has_capacity ? kMinSustainedRate : 0.0, 1.0));
   }
 }
 
