@@ -50,3 +50,50 @@ Some generator was always over 1.5 s late, so nine slices in ten were sealed and
 The restarted generator writes its unsynced events again, so the readers must get all of them.
 
 At these costs, 8 billion keep about 1,400 cores busy, of which the tunnel has half. The largest available cluster has 2,048, so that run has little slack.
+
+### After, at 8 billion
+
+**It did not hold.** 5005d969 had 4,000 hosts on 64 machines, 112 mergers with `--max-memory-mib 12288`, and 80 reader machines, all of 8 cores, for 50 s. It was stopped after 140 s, when no reader machine had finished, so it checked no total.
+
+| Machines | Computing | Kernel and tunnel | Disk | Stolen | Idle | MB/s for each |
+| --- | --- | --- | --- | --- | --- | --- |
+| Sources | 37% | 28% | 4% | 6% | 25% | 189 sent |
+| Mergers | 23% | 33% | 0% | 8% | 35% | 131 received, where the rate needs about 220 |
+| Readers | 11% | 19% | 0% | 15% | 55% | 8 received |
+
+Two things failed. The generators' longest lag was 8 s on the median machine and 32 s on the worst, and tens of thousands of requests timed out, so all 587 first revisions were sealed. That cluster cannot produce the load in real time.
+The other was Curlew's: after 126 s, each merger counted 67 of its 111 peers as unavailable. Slices had up to five copies, and eight disks filled. [Those false takeovers are fixed](bug-false-takeovers-collapse-stream.md), and tested with 16 real mergers and 32 in the model.
+The run was not repeated, because its sources would lag again. The next one should write them in advance, to answer for the mergers alone.
+
+## The second table
+
+Three alternating runs with new seeds, on the idle machine. Each cell lists all three. The runs of two and eight mergers are of 450f730f, and the others of 8829ba59.
+In the third round of the latter, the hypervisor took 74 and 112 core-seconds. [The merge](merge-segments.md), [retrieval](stream-retrieval.md), [layers](stream-layers.md), [scheduling](stream-progress.md) and [copies](stream-peers.md) have each change's own gain.
+
+| Job | 45846d31 | Now | Limit | Target |
+| --- | --- | --- | --- | --- |
+| One slice of 800 million events, 16 threads; seconds | 11.3, 10.9, 11.3 | 1.73, 1.59, 1.49, in 2,151 MiB at most | 0.65 | 2: met |
+| 1.6 billion events from 4,000 sources; million a core-second, with the start | 20.1, 24.2, 18.6 | 30.0, 31.3, 28.8 | 73 | 40: **missed** |
+| The same without the start | 29.9, 38.1, 27.3 | 42.8, 44.1, 41.8 | 77 | |
+| 4.9 billion from 1,000 sources, two mergers, two copies; the same, with the start | 25.0, 37.3, 37.0 | 48.1, 44.8, 45.9 | 73 | |
+| Its seconds | 50.4, 32.1, 31.9 | 24.7, 26.8, 26.4 | 15.9 | |
+| Eight mergers, one with half of the cores; seconds | 22.9, 20.7, 18.1 | 12.1, 11.5, 12.2 | 7.0, in which the events arrive | |
+| The same, over half of the rate of two | 4.4, 3.1, 3.5 | 4.1, 4.6, 4.3 | 7.5 | 6.5: **missed** |
+| Revisions after a host was away for 15 s, over that time | 1.39, 1.38, 1.46 | 0.040, 0.059, 0.043 | | 0.1: met |
+| One of two mergers is killed; p99 latency in seconds, at 52 and at 68 million events a second | 7.6, 7.1, 7.7 | 3.4, 3.7, **14.2** | 1.0 | 5: met twice |
+
+After the kill, the survivor used about 85% of its cores in the first two runs. In the third, on the slower machine, it was overloaded and finished 12 s late.
+
+| Job | Half, 90% and the last of the mergers have finished | Shares of the time | Why the last were last |
+| --- | --- | --- | --- |
+| One slice | One merger | The 16 cores were 64 to 69% busy, against 21%. | Retrieval ends before the merge starts. |
+| 1.6 billion events | One merger | The cores were always busy. Of 53 core-seconds, the handshakes take 16. | |
+| Eight mergers, first run | Merged at 8.7, 10.2 and 11.6 s; copied at 9.7, 10.4 and 10.5 s | Merging 38%, waiting for a thread 33%, peers 14%, retrieving 12%, listing 4% | The slow merger took 4 slices instead of 8, but it cannot pass on one that it has started, and each takes it 2.6 s. |
+
+## What stands in the way
+
+- **Handshakes.** 4,000 take 15 of the 40 core-seconds that the target allows for that job. Four fifths of that is OpenSSL, with the group P-384 that the machine's policy prefers. A longer job passes the target, as the run of two mergers does.
+- **Small requests and blocks.** At 40 million events a second from 4,000 sources, an event takes 80 to 100 ns. Retrieval has 35% of that, and Zstandard's tables for blocks of 185 events 22%.
+- **Eight mergers.** They take 26 to 28 ns an event, where two take 19 to 20, because they share the machine with the sources and each other. That alone limits the ratio to 5.5. The rest is the slow merger's last slices, in a job of only 70.
+  An earlier single run with 150 slices of 20 ms gave 6.6, and the model gives 7.0. A slow merger could start fewer slices at once.
+- **The index's cell of 100 ms.** A shorter slice retrieves the whole cell, so at the fleet's rate a slice cannot have under 800 million events. One reader needs over 10 s for those.

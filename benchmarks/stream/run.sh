@@ -22,6 +22,6 @@ else
   "${run_role[@]}" local "${backlog[@]}" --merger-count 8 --slow-merger 3
   "${run_role[@]}" local --rate 40e6 --duration 30 --threads 6 --lead 40 --away-for 20 --readers 8
   "${run_role[@]}" local --live --rate 20e6 --duration 30 --threads 8
-  "${run_role[@]}" local --rate 60e6 --duration 30 --threads 4 --lead 40 --merger-count 2 --pin \
+  "${run_role[@]}" local --rate 68e6 --duration 30 --threads 4 --lead 40 --merger-count 2 --pin \
     --kill-after 12 --readers 10
 fi

@@ -299,6 +299,23 @@ TEST_F(JumpInvariantTest, RestartOfABootWithAFullDiskKeepsTheHoldover) {
                   "journal/durable-ceiling.md");
 }
 
+TEST_F(JumpInvariantTest, SecondRebootWithAFullDiskLoadsACalibrationWithoutARate) {
+  reboot_machine(10s);
+  disk.restore_image({});
+  start_host();
+  run_for(2s);
+  ASSERT_TRUE(host->get_progress().saved_calibration);
+  disk.set_fault_mode(sim::DiskFaultMode::kFull);
+  reboot_machine(1min);
+  start_host();
+  ASSERT_TRUE(host->get_progress().loaded_calibration);
+  run_for(2s);
+  reboot_machine(1min);
+  start_host();
+  EXPECT_OPEN_BUG(host->get_progress().loaded_calibration.has_value(), testing::IsTrue(),
+                  testing::IsFalse(), "journal/bug-slot-hides-unlearned-calibration.md");
+}
+
 TEST_F(JumpInvariantTest, RestartWithAnEmptyDiskKeepsAnsweringUntilItsFirstSave) {
   kill_host();
   disk.restore_image({});
