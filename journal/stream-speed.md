@@ -63,7 +63,7 @@ At these costs, 8 billion keep about 1,400 cores busy, of which the tunnel has h
 
 Two things failed. The generators' longest lag was 8 s on the median machine and 32 s on the worst, and tens of thousands of requests timed out, so all 587 first revisions were sealed. That cluster cannot produce the load in real time.
 The other was Curlew's: after 126 s, each merger counted 67 of its 111 peers as unavailable. Slices had up to five copies, and eight disks filled. [Those false takeovers are fixed](bug-false-takeovers-collapse-stream.md), and tested with 16 real mergers and 32 in the model.
-The run was not repeated, because its sources would lag again. The next one should write them in advance, to answer for the mergers alone.
+Live sources would lag again, so the last question is for the mergers alone: with that fix, do they hold 8 billion from sources that were written in advance?
 
 ## The second table
 
