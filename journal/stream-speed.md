@@ -62,8 +62,24 @@ At these costs, 8 billion keep about 1,400 cores busy, of which the tunnel has h
 | Readers | 11% | 19% | 0% | 15% | 55% | 8 received |
 
 Two things failed. The generators' longest lag was 8 s on the median machine and 32 s on the worst, and tens of thousands of requests timed out, so all 587 first revisions were sealed. That cluster cannot produce the load in real time.
-The other was Curlew's: after 126 s, each merger counted 67 of its 111 peers as unavailable. Slices had up to five copies, and eight disks filled. [Those false takeovers are fixed](bug-false-takeovers-collapse-stream.md), and tested with 16 real mergers and 32 in the model.
+The other was Curlew's: after 126 s, each merger counted 67 of its 111 peers as unavailable. Slices had up to five copies, and eight disks filled. [Those false takeovers are fixed](bug-false-takeovers-collapse-stream.md).
 Live sources would lag again, so the last question is for the mergers alone: with that fix, do they hold 8 billion from sources that were written in advance?
+
+**The collapse is gone, but they do not hold it.** dfabc741 had 56 source machines, 128 mergers and 72 reader machines, for 40 s.
+
+| | With the collapse, after 126 s | Now, after 111 s |
+| --- | --- | --- |
+| Unavailable peers of a merger | 67 | 0 |
+| Takeovers after the start | 4,964 | 83 |
+| First merges; stored slices; all slices | 587; 497; 500 | 397; 397; 400 |
+| Copies of a slice | 1 to 5 | 2, and 1 for 43 slices |
+| Queued checks | 3 million | 19 |
+| Full disks | 8 | 0 |
+
+During the load, the mergers' cores were computing for 21% of the time, in the kernel and the tunnel for 35%, stolen for 9% and idle for 35%. Retrieval kept up, but they sent only 28 MB/s each, where copies and readers need about 240.
+Of the jobs' time, 52% went to peers, 21% to retrieving and 19% to merging. 350 slices were sealed without some hosts, and needed a revision. Most logged errors were timeouts.
+Three of the four mergers that still had a new slice had a quarter of their cores stolen, and took about 30 s for each merge. The benchmark's own timeout then ended the mergers' servers.
+Until then, 18 reader machines had finished, and had checked 79 billion of the 320 billion events. Their median latency was 83 s. Why the transfers between mergers were so slow was not found.
 
 ## The second table
 
@@ -96,4 +112,5 @@ After the kill, the survivor used about 85% of its cores in the first two runs. 
 - **Small requests and blocks.** At 40 million events a second from 4,000 sources, an event takes 80 to 100 ns. Retrieval has 35% of that, and Zstandard's tables for blocks of 185 events 22%.
 - **Eight mergers.** They take 26 to 28 ns an event, where two take 19 to 20, because they share the machine with the sources and each other. That alone limits the ratio to 5.5. The rest is the slow merger's last slices, in a job of only 70.
   An earlier single run with 150 slices of 20 ms gave 6.6, and the model gives 7.0. A slow merger could start fewer slices at once.
+- **8 billion events a second.** The largest cluster spends more of its cores on its tunnel than on Curlew, and some machines lose half of theirs. A slice that a slow merger has started is never repeated elsewhere, so those machines make the tail.
 - **The index's cell of 100 ms.** A shorter slice retrieves the whole cell, so at the fleet's rate a slice cannot have under 800 million events. One reader needs over 10 s for those.
