@@ -34,4 +34,4 @@ Over 120 further seeds, the worst values were 4 slices and 13.5 jobs.
 
 On twelve cores, the jobs were shorter than the pauses, and both builds took the paused mergers over: 92 and 91 merges.
 
-The cluster run has not been repeated. Its logs show both single observers that lost most peers at once, and single peers that all observers lost. They do not say why those heartbeats were late, or for how long.
+[A second cluster run](stream-speed.md#after-at-8-billion), with sources written in advance, did not collapse. The logs of the first show both single observers that lost most peers at once, and single peers that all observers lost. They do not say why those heartbeats were late, or for how long.

@@ -18,4 +18,7 @@ By reading, the earlier hosts then return to their full rate, which alone is the
 **Fix.** An earlier host sees the same in an overload as behind forward jitter: some waits, one long queue, and some waits again. So it now starts the control in both, but keeps a quarter of its regular rate.
 The first two cases have 92.0 / 100 and 94.7 / 100. The twelve variants with forward jitter keep 98.8 to 100% of their bounds within 50 us. With half of the rate, the test had 87% instead of 93%.
 
+**Cost.** The minimum is too high for a much larger growth. A model tester's fleets that grew to 5, 8 and 16 times the capacity had 35, 10 and 0.4% of their bounds within 50 us, against 22, 5 and 0% without utilization control.
+At 8 times, the worst host answered 82% of the time instead of 91%.
+
 **Test.** `LoadSheddingTest.FleetThatGrowsIntoAnOverloadKeepsNarrowBounds`, which had 66% of the bounds.
