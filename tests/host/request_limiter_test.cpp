@@ -384,6 +384,8 @@ TEST_F(SlowServerTest, ControlAfterSustainedRegularPollsKeepsAQuarterOfTheRate) 
     add_reply(50ms * (1 << index));
   }
   ASSERT_LT(get_rate(), 0.1);
+  add_matched_replies(1, false);
+  EXPECT_EQ(get_rate(), 0.25);
   for (int index = 0; index < 300; ++index) {
     add_matched_replies(1, index % 3 == 0);
     ASSERT_GE(get_rate(), 0.25);

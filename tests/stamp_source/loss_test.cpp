@@ -4,7 +4,7 @@
 
 #include <fstream>
 
-#include "stamp_source/published_directory.h"
+#include "stamp_source/loss_fixture.h"
 #include "stamp_writer/sync_interceptor.h"
 #include "stamp_writer/writer_registration.h"
 #include "support/open_bug.h"
@@ -17,53 +17,6 @@ using testing::Contains;
 using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
-
-class LossTest : public PublishedDirectory {
- protected:
-  LossTest() { publish(kStartNs); }
-
-  [[nodiscard]] std::filesystem::path get_file_path(int number) const {
-    return get_path(fmt::format("feed.{:08}.stamps", number));
-  }
-
-  /// Each file has the event of one second, from second 0 on.
-  void write_series(int file_count) {
-    ManualWriter writer(get_path("feed.stamps"), 168);
-    write_seconds(writer, 0, file_count - 1);
-    writer.finish_series();
-  }
-
-  /// Leaves the registrations as a writer of release 0.6.0 does.
-  void erase_records() {
-    for (const auto& entry : std::filesystem::directory_iterator(get_path())) {
-      if (entry.path().filename().string().starts_with(kRegistrationPrefix)) {
-        resize_file(entry.path(), 0);
-      }
-    }
-  }
-
-  /// Publishes until second 20, and returns the seconds before it that are not complete.
-  std::vector<int> find_incomplete_seconds() {
-    // The publisher examines one page, and the losses, in every tenth update.
-    for (int update = 0; update < 21; ++update) {
-      publish(get_time_ns(20));
-    }
-    std::vector<int> seconds;
-    for (int second = 0; second < 20; ++second) {
-      if (!list_interval(get_second(second)).is_complete(get_second(second))) {
-        seconds.push_back(second);
-      }
-    }
-    return seconds;
-  }
-
-  void reboot_host() {
-    ++boot_id_[0];
-    restart_publisher();
-  }
-
-  TemporaryDirectory archive_;
-};
 
 TEST_F(LossTest, RemovedLastFilesAreAGapUntilTheyAreRestored) {
   write_series(5);
@@ -279,138 +232,6 @@ TEST_F(LossTest, WithoutRecordsTheLossOfARemovedFilePrecedesTheNextLateEvent) {
   erase_records();
   remove(get_file_path(0));
   EXPECT_THAT(find_incomplete_seconds(), ElementsAre(0, 1, 2));
-}
-
-class ReplacedDirectoryTest : public LossTest {
- protected:
-  [[nodiscard]] std::filesystem::path get_old_path() const { return archive_.get_path() / "old"; }
-
-  /// Moves every entry into a new directory, which takes the path of the old one.
-  void replace_directory() const {
-    rename(directory_.get_path(), get_old_path());
-    create_directory(directory_.get_path());
-    for (const auto& entry : std::vector(std::filesystem::directory_iterator(get_old_path()), {})) {
-      rename(entry.path(), get_path() / entry.path().filename());
-    }
-  }
-
-  /// The same, but the writer keeps the original of its file.
-  void replace_directory_and_file() const {
-    replace_directory();
-    rename(get_path("feed.stamps"), get_old_path() / "feed.stamps");
-    copy_file(get_old_path() / "feed.stamps", get_path("feed.stamps"));
-  }
-};
-
-TEST_F(ReplacedDirectoryTest, RunningWriterStopsTheWatermark) {
-  ManualWriter writer(get_path("feed.stamps"));
-  write_seconds(writer, 0, 1);
-  publish(get_time_ns(2));
-  replace_directory();
-  write_seconds(writer, 2, 3);
-  EXPECT_THAT(publish(get_time_ns(4)).warnings,
-              testing::Contains(HasSubstr("was replaced while a writer was running")));
-  publish(get_time_ns(9));
-  EXPECT_EQ(list_interval({}).watermark_ns, get_time_ns(2));
-  writer.finish_series();
-  EXPECT_THAT(find_incomplete_seconds(), IsEmpty());
-}
-
-TEST_F(ReplacedDirectoryTest, WriterThatClosesInTheOldDirectoryStopsTheWatermark) {
-  std::int64_t watermark_ns = 0;
-  {
-    ManualWriter writer(get_path("feed.stamps"), 168);
-    write_seconds(writer, 0, 1);
-    publish(get_time_ns(2));
-    watermark_ns = list_interval({}).watermark_ns;
-    replace_directory();
-    write_seconds(writer, 2, 3);
-    writer.finish_series();
-  }
-  publish(get_time_ns(9));
-  EXPECT_LE(watermark_ns, get_time_ns(2));
-  EXPECT_EQ(list_interval({}).watermark_ns, watermark_ns);
-  for (const auto& entry : std::vector(std::filesystem::directory_iterator(get_old_path()), {})) {
-    rename(entry.path(), get_path() / entry.path().filename());
-  }
-  restart_publisher();
-  EXPECT_THAT(find_incomplete_seconds(), IsEmpty());
-}
-
-TEST_F(ReplacedDirectoryTest, WriterThatClosesJustBeforeDoesNotStopTheWatermark) {
-  {
-    ManualWriter writer(get_path("feed.stamps"));
-    write_seconds(writer, 0, 1);
-    publish(get_time_ns(2));
-    writer.finish_series();
-  }
-  replace_directory();
-  EXPECT_THAT(find_incomplete_seconds(), IsEmpty());
-}
-
-TEST_F(ReplacedDirectoryTest, RestartedPublisherFindsTheRunningWriter) {
-  ManualWriter writer(get_path("feed.stamps"));
-  write_seconds(writer, 0, 1);
-  publish(get_time_ns(2));
-  replace_directory_and_file();
-  write_seconds(writer, 2, 3);
-  for (int run = 0; run < 2; ++run) {
-    restart_publisher();
-    publish(get_time_ns(9));
-    EXPECT_EQ(list_interval({}).watermark_ns, get_time_ns(2));
-  }
-}
-
-TEST_F(ReplacedDirectoryTest, RemovedCopyOfAnotherDirectorysFileDoesNotStopTheWatermark) {
-  const std::filesystem::path other_path = archive_.get_path();
-  create_directory(other_path / kIndexDirectoryName);
-  {
-    ManualWriter writer(other_path / "feed.stamps", 168);
-    write_seconds(writer, 0, 2);
-    copy_file(other_path / "feed.00000000.open.stamps", get_file_path(0));
-    publish(get_time_ns(3));
-    publish(get_time_ns(9));
-    remove(get_file_path(0));
-    writer.finish_series();
-  }
-  publish(get_time_ns(15));
-  EXPECT_OPEN_BUG(list_interval({}).watermark_ns, get_time_ns(15), testing::Le(get_time_ns(9)),
-                  "journal/bug-foreign-file-stops-watermark.md");
-  restart_publisher();
-  publish(get_time_ns(15));
-  EXPECT_EQ(list_interval({}).watermark_ns, get_time_ns(15));
-}
-
-TEST_F(ReplacedDirectoryTest, RestartedPublisherMissesAWriterThatHasEnded) {
-  {
-    ManualWriter writer(get_path("feed.stamps"));
-    write_seconds(writer, 0, 1);
-    publish(get_time_ns(2));
-    replace_directory_and_file();
-    write_seconds(writer, 2, 3);
-    writer.finish_series();
-  }
-  restart_publisher();
-  EXPECT_OPEN_BUG(find_incomplete_seconds(), Contains(3), ElementsAre(2),
-                  "journal/bug-replaced-directory-hides-writer.md");
-}
-
-TEST_F(ReplacedDirectoryTest, WithoutRunningWriterTheWatermarkAdvances) {
-  write_series(2);
-  publish(get_time_ns(3));
-  replace_directory();
-  EXPECT_THAT(find_incomplete_seconds(), IsEmpty());
-}
-
-TEST_F(ReplacedDirectoryTest, DirectoryThatReturnsIsNotReplaced) {
-  ManualWriter writer(get_path("feed.stamps"));
-  write_seconds(writer, 0, 1);
-  publish(get_time_ns(2));
-  rename(directory_.get_path(), get_old_path());
-  EXPECT_FALSE(publisher_->update_listing(get_time_ns(2), {}));
-  rename(get_old_path(), directory_.get_path());
-  writer.finish_series();
-  EXPECT_THAT(find_incomplete_seconds(), IsEmpty());
 }
 
 TEST_F(LossTest, RefusedEventsAreAGap) {
