@@ -114,10 +114,10 @@ def decode_manifest(data: bytes) -> Manifest:
             file_id = read_fields("QQ")
             read_string()
             manifest.progress[name, file_id] = read_fields("8xQQ8x")[::-1]
-            stream.read(16 * read_fields("I")[0] + 16)  # The skipped ranges, and two offsets.
+            stream.read(16 * read_fields("I")[0] + 24)  # The skipped ranges, offsets and listing.
         for _ in range(*read_fields("I")):
             read_string()
-        read_fields("QBqQqB")
+        read_fields("QBqQqBq")
     manifest.lower_layers.extend(read_fields("QQI48x") for _ in range(*read_fields("I")))
     return manifest
 

@@ -37,6 +37,7 @@ SliceManifest truncate_layers(SliceManifest manifest, std::size_t layer_count) {
     source.get_file(earlier.file.id) = earlier.file;
     source.coverage = SourceState::kMissing;
     source.version = {};
+    source.version_watermark_ns = 0;
     source.first_proof = {};
   }
   manifest.data = manifest.lower_layers[layer_count - 1];

@@ -36,6 +36,7 @@ void join_coverage(MergedSource& source, const MergedSource& other) {
     source.is_previous_covered =
         std::exchange(source.coverage, other.coverage) == SourceState::kComplete;
     source.version = other.version;
+    source.version_watermark_ns = other.version_watermark_ns;
     source.first_proof = other.first_proof;
   }
   source.is_previous_covered = source.is_previous_covered || other.is_previous_covered;
@@ -43,11 +44,14 @@ void join_coverage(MergedSource& source, const MergedSource& other) {
       (source.coverage != SourceState::kComplete || other.first_proof < source.first_proof)) {
     source.first_proof = other.first_proof;
   }
-  const bool is_later_listing = other.version.index_id == source.version.index_id &&
-                                other.version.late_change_count > source.version.late_change_count;
+  const bool is_later_listing =
+      other.version.index_id == source.version.index_id
+          ? other.version.late_change_count > source.version.late_change_count
+          : other.version_watermark_ns > source.version_watermark_ns;
   if (other.coverage > source.coverage || (other.coverage == source.coverage && is_later_listing)) {
     source.coverage = other.coverage;
     source.version = other.version;
+    source.version_watermark_ns = other.version_watermark_ns;
   }
 }
 

@@ -65,6 +65,8 @@ struct MergedFile {
   std::uint64_t required_end_offset = 0;
   /// A listing without a gap had no block of the slice from `end_offset` up to here.
   std::uint64_t checked_end_offset = 0;
+  /// Of the listing that had the last merged block; 0 in version 1.
+  std::int64_t listing_watermark_ns = 0;
 
   /// The greater of two revisions of a file has the first byte that only one of them has.
   [[nodiscard]] std::strong_ordering compare_merged_bytes(const MergedFile& other) const;
@@ -91,6 +93,7 @@ struct MergedSource {
   std::int64_t previous_end_ns = 0;
   /// False if the slice also overlaps that previous lifetime, whose host has not completed it.
   bool is_previous_covered = true;
+  std::int64_t version_watermark_ns = 0;  ///< Of the listing with `version`; 0 in version 1.
 
   [[nodiscard]] SourceState get_state() const;
   [[nodiscard]] const MergedFile* find_file(const StampFileId& id) const;

@@ -44,7 +44,7 @@ void visit_fields(MaybeConst<MergedFile> auto& file, auto& visitor) {
   } else {
     // The difference is nearly always 0, which compresses to nothing.
     std::uint64_t required_size = file.required_end_offset - file.end_offset;
-    visitor(file.skipped_ranges, required_size, file.checked_end_offset);
+    visitor(file.skipped_ranges, required_size, file.checked_end_offset, file.listing_watermark_ns);
     if constexpr (!std::is_const_v<std::remove_reference_t<decltype(file)>>) {
       file.required_end_offset = file.end_offset + required_size;
     }
@@ -58,7 +58,8 @@ void visit_fields(MaybeConst<MergedSource> auto& source, auto& visitor) {
     // The two identifiers are nearly always equal.
     std::uint64_t index_difference = source.first_proof.index_id ^ source.version.index_id;
     visitor(source.membership.edit_number, source.membership.role, source.first_proof.watermark_ns,
-            index_difference, source.previous_end_ns, source.is_previous_covered);
+            index_difference, source.previous_end_ns, source.is_previous_covered,
+            source.version_watermark_ns);
     if constexpr (!std::is_const_v<std::remove_reference_t<decltype(source)>>) {
       source.first_proof.index_id = source.version.index_id ^ index_difference;
     }

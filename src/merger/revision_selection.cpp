@@ -5,8 +5,18 @@
 namespace curlew {
 namespace {
 
-bool includes_source_events(const SliceManifest& manifest, const MergedSource& source) {
-  return manifest.includes_events({.sources = {source}});
+/// Returns the highest watermark of a listing from which `known` has a block that `remainder`
+/// lacks.
+std::optional<std::int64_t> find_lacking_watermark(const MergedSource& known,
+                                                   const MergedSource& remainder) {
+  std::optional<std::int64_t> watermark_ns;
+  for (const MergedFile& file : known.files) {
+    const MergedFile* kept = remainder.find_file(file.id);
+    if (kept != nullptr ? !kept->includes_bytes(file) : file.end_offset != 0) {
+      watermark_ns = std::max(watermark_ns, std::optional(file.listing_watermark_ns));
+    }
+  }
+  return watermark_ns;
 }
 
 /// Returns the sources of `joined` as far as `current`, a part of that join, has their events.
@@ -14,16 +24,15 @@ std::vector<MergedSource> mark_lost_sources(const SliceManifest& joined,
                                             const SliceManifest& current) {
   std::vector<MergedSource> sources = joined.sources;
   for (MergedSource& source : sources) {
-    if (!includes_source_events(current, source)) {
-      const MergedSource* remainder = current.find_source(source.name);
-      // A quorum need not have events that the host still has. It is then only behind that host.
-      const bool is_behind =
-          remainder != nullptr && remainder->version.index_id == source.version.index_id &&
-          remainder->version.late_change_count < source.version.late_change_count;
-      source = remainder != nullptr ? *remainder : MergedSource{source.name, SourceState::kGap};
-      source.coverage =
-          std::min(source.get_state(), is_behind ? SourceState::kMissing : SourceState::kGap);
-      source.membership.role = SourceRole::kExpected;
+    const MergedSource* found = current.find_source(source.name);
+    MergedSource remainder = found != nullptr ? *found : MergedSource{source.name};
+    if (const auto watermark_ns = find_lacking_watermark(source, remainder)) {
+      remainder.membership.role = SourceRole::kExpected;
+      if (remainder.get_state() == SourceState::kComplete) {
+        remainder.coverage = remainder.version_watermark_ns > *watermark_ns ? SourceState::kGap
+                                                                            : SourceState::kMissing;
+      }
+      source = std::move(remainder);
     }
   }
   return sources;

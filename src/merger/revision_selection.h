@@ -7,7 +7,8 @@
 #include "merger/slice_update.h"
 
 // Invariant: a reader takes only a revision that has the events of every manifest that it has read
-// of the slice. If a quorum has lost some of them, their sources have a gap.
+// of the slice. If a quorum lacks some of them, their source has a gap only if the quorum has
+// merged a later listing than the one that had them. Until then the host may still deliver them.
 
 namespace curlew {
 

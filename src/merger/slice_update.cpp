@@ -274,6 +274,7 @@ class SliceUpdate {
     }
     if (!blocks.ranges.empty()) {
       blocks.losses = listing.losses;
+      blocks.listing_watermark_ns = listing.watermark_ns;
       blocks_.push_back(std::move(blocks));
     }
   }
@@ -336,6 +337,7 @@ class SliceUpdate {
                   .checked_end_offset = file.checked_end_offset};
         }
         add_merged_blocks(file, blocks.ranges, blocks.end_offset, blocks.losses);
+        file.listing_watermark_ns = blocks.listing_watermark_ns;
       }
       if (!merged || blocks.end_offset < blocks.ranges.back().end_offset) {
         SourceOutcome& outcome = get_outcome(blocks.source_index);
@@ -389,8 +391,12 @@ class SliceUpdate {
       source.add_unfinished_file(file_name);
     }
     if (has_passed) {
-      refreshed_count_ += source.version != listing.version ? 1 : 0;
+      if (source.version != listing.version) {
+        ++refreshed_count_;
+        has_refreshed_gap_ = has_refreshed_gap_ || has_gap;
+      }
       source.version = listing.version;
+      source.version_watermark_ns = listing.watermark_ns;
       outcome.version = listing.version;
       for (MergedFile& file : source.files) {
         if (!has_gap && file.id != get_rollback_file_id(listing.version.index_id)) {
@@ -434,7 +440,8 @@ class SliceUpdate {
       return true;
     }
     manifest_.revision = equal->manifest.revision;
-    return !equal->is_local || has_lost_manifest_ || refreshed_count_ >= kMinRefreshedVersionCount;
+    return !equal->is_local || has_lost_manifest_ || has_refreshed_gap_ ||
+           refreshed_count_ >= kMinRefreshedVersionCount;
   }
 
   const SliceJob& job_;
@@ -454,6 +461,8 @@ class SliceUpdate {
   std::map<StampFileId, std::uint64_t> replaced_ends_;  ///< Of the files that are merged again.
   std::set<std::size_t> unread_indexes_;  ///< The sources that have blocks which were not merged.
   std::size_t refreshed_count_ = 0;
+  /// A reader may be waiting for events that this listing no longer has.
+  bool has_refreshed_gap_ = false;
   bool has_lost_manifest_ = false;  ///< A local revision is then only its lowest layers.
 };
 

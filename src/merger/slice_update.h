@@ -86,6 +86,7 @@ struct NewBlocks {
   std::string source_name;          ///< Another source's if the slice has the file under that name.
   std::vector<ListedRange> ranges;  ///< Ascending, and not empty.
   std::vector<ListedLoss> losses;   ///< Of the source.
+  std::int64_t listing_watermark_ns = 0;
   // SliceIo::merge_revision() sets these.
   std::uint64_t end_offset = 0;  ///< The blocks before it were merged; 0 if none was.
   std::string error;             ///< Why the others were not.

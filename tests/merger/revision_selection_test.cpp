@@ -8,6 +8,7 @@
 #include <random>
 
 #include "merger/merger_quorum.h"
+#include "model_reader.h"
 
 namespace curlew {
 namespace {
@@ -45,37 +46,6 @@ StoredRevision make_counted_revision(EventCounts counts,
 EventCounts get_true_counts(const SliceManifest& manifest) {
   return {manifest.data.id / 100, manifest.data.id % 100};
 }
-
-/// Uses select_revisions() for one slice, as StreamFollower does.
-class ModelReader {
- public:
-  explicit ModelReader(SourceState min_state) : min_state_(min_state) {}
-
-  /// Returns the revision that it takes.
-  std::optional<SliceManifest> examine_revisions(const std::vector<StoredRevision>& revisions,
-                                                 bool has_quorum, bool can_download = true) {
-    const RevisionSelection selection =
-        select_revisions(knowledge, revisions, min_state_, has_quorum);
-    is_pending = selection.is_pending;
-    if (selection.revisions.empty() || !can_download) {
-      return std::nullopt;
-    }
-    const SliceManifest& manifest = selection.revisions.back().manifest;
-    added_count = count_added_events(knowledge, manifest);
-    knowledge.returned = {manifest.data.totals.event_count, 0, manifest.get_state(),
-                          selection.is_partial};
-    knowledge.returned_manifest = knowledge.joined;
-    is_pending = false;
-    return manifest;
-  }
-
-  SliceKnowledge knowledge;
-  bool is_pending = false;
-  std::uint64_t added_count = 0;
-
- private:
-  SourceState min_state_;
-};
 
 /// A source without a gap has every event that the reader has seen in any manifest.
 void check_taken_revision(const SliceManifest& taken, EventCounts seen_counts, bool has_quorum) {
@@ -139,13 +109,15 @@ TEST(RevisionSelectionTest, TakesNoRevisionThatHidesTheEventsOfAnotherManifest) 
 TEST(RevisionSelectionTest, WaitsForAQuorumThatIsBehindTheHost) {
   ModelReader reader(kComplete);
   StoredRevision first = make_counted_revision({2, 2}, {kComplete, kComplete});
-  first.manifest.sources[0].version.late_change_count = 1;
+  first.manifest.sources[0].files[0].listing_watermark_ns = 5;
   ASSERT_TRUE(reader.examine_revisions({first}, true));
   StoredRevision other = make_counted_revision({1, 3}, {kComplete, kComplete});
+  other.manifest.sources[0].version_watermark_ns = 5;
   EXPECT_FALSE(reader.examine_revisions({other}, true));
   EXPECT_TRUE(reader.is_pending);
   // The host has lost its disk.
   other.manifest.sources[0].version.index_id = 7;
+  other.manifest.sources[0].version_watermark_ns = 6;
   EXPECT_EQ(list_source_names(reader.examine_revisions({other}, true).value(), kGap), "0");
 }
 

@@ -75,3 +75,36 @@ def test_gap_and_default_start_need_a_quorum(stream: DirectoryStream) -> None:
         assert (result.returncode, "--from is required" in result.stderr) == (1, True)
         hidden_path.rename(status_path)
         assert count_rows(reader) == 100
+
+
+def test_quorum_that_has_not_merged_a_late_event_gives_no_gap(stream: DirectoryStream) -> None:
+    merge_one_file(stream)
+    stream.kill_process("merger0")
+    stream.kill_process("merger1")
+    for name in ("intact", "damaged"):
+        stream.write_file(f"a/{name}.stamps", [stream.start_ns + 300_000_000])
+    listing = ("list-merged", "a", "--source=a", *stream.merger_options)
+    wait_until(lambda: "not indexed" not in stream.run_command(*listing).stderr, "the index")
+    stream.kill_process("a")
+    damaged_path = stream.directory / "a/damaged.stamps"
+    contents = damaged_path.read_bytes()
+    damaged_path.write_bytes(contents[:128] + bytes(len(contents) - 128))
+    # Merger 0 reads only a part of the listing, so its revision keeps the earlier listing version.
+    stream.start_merger(0)
+    wait_until(lambda: stream.read_manifests()[0]["event_count"] == 101, "the late event")
+    stream.kill_process("merger0")
+    moves = [
+        (path, path.with_name(f"{path.name}.hidden"))
+        for path in list_slice_files(stream, "merger0", "slice")
+    ]
+    for path, hidden_path in moves:
+        path.rename(hidden_path)
+    with start_waiting_reader(stream) as reader:
+        status_path = stream.directory / "merger0/status"
+        moves.append((status_path, hide_file(status_path)))
+        log_path = stream.directory / "reader.log"
+        wait_until(lambda: reader.poll() or "it lacks a" in log_path.read_text(), "a wait for a")
+        assert reader.poll() is None, log_path.read_text()
+        for path, hidden_path in moves:
+            hidden_path.rename(path)
+        assert count_rows(reader) == 101
