@@ -1,9 +1,12 @@
-# A repair and a backup pass although batches are lost (partly open)
+# A repair and a backup pass although batches are lost
 
 - **Found by** a model tester of 0.6.0.
 - **Shows as** "Every store has 91 batches intact" of 108, after one PostgreSQL page read as zeros.
-- **Cause.** Both visited only the keys that a store listed.
-- **Fix.** Both fail on a gap in a start's sequence numbers. A lost end equals an interrupted run, which its score reports.
-- **Open.** A zeroed page that had a whole run, or a run's end, leaves no gap, so a single PostgreSQL store still passes. An aborted transaction leaves empty pages too,
-  so their number is no evidence. Several stores repair such a loss. That case has no test.
-- **Test.** `test_gap_in_the_sequence_fails_the_repair_and_the_backup` in `test_results_membership.py`.
+- **Cause.** Both visited only the keys that a store listed, and PostgreSQL takes a zeroed page for an unused one.
+- **First fix.** Both fail on a gap in a start's sequence numbers. A page that had a whole run, or a run's end, leaves no gap.
+- **Fix.** No page holds the only evidence of a batch. Each commit also raises its start's row in `curlew_starts`, and every read takes that key for a stored one.
+  A table that has vanished from the catalog shows by its row type. The first writer and each repair add the rows for the runs of 0.6.0.
+- **Rejected.** Counting empty pages: an aborted transaction leaves them too. The primary key as the second copy: a scan marks the entries of a zeroed page as dead.
+  Rows in `curlew_run_stores`, which need no new table: every waiting shard scans that table four times a second.
+- **Not covered.** A single store whose whole disk is an older one equals the store of that time. So does one that loses both pages.
+- **Tests.** `test_gap_in_the_sequence_fails_the_repair_and_the_backup` in `test_results_membership.py`, and the tests of a single store in `test_results_damage.py`.

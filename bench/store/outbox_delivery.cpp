@@ -26,6 +26,11 @@ class OutboxDelivery {
     count_replica(source, *store);
     has_node_archive_ = has_node_archive_ || store->is_node_archive();
     has_server_ = has_server_ || (source.is_remote() && !store->is_empty());
+    if (const auto last_keys = store->list_last_keys()) {
+      last_keys_.insert(last_keys->begin(), last_keys->end());
+    } else {
+      report_error(last_keys.error());
+    }
     std::optional<BatchKey> refused_header;
     for (const auto& [key, references] : list_copies(*store)) {
       listed_keys_.insert(key);
@@ -76,6 +81,11 @@ class OutboxDelivery {
     for (const Error& gap :
          find_sequence_gaps(std::vector(listed_keys_.begin(), listed_keys_.end()))) {
       report_error(gap);
+    }
+    for (const BatchKey& key : last_keys_) {
+      if (!listed_keys_.contains(key)) {
+        report_error({ErrorKind::kBadInput, describe_batch(key) + " is lost"});
+      }
     }
     if (targets_.size() > 1) {
       if (auto stores = StoreSet::open_stores(targets_, {.waits_for_every_store = false})) {
@@ -181,6 +191,7 @@ class OutboxDelivery {
   std::optional<BatchSender> sender_;
   std::map<std::string, std::pair<StoreLocation, StoreMembership>> replicas_;  ///< By identifier.
   std::set<BatchKey> listed_keys_;
+  std::set<BatchKey> last_keys_;
   bool has_node_archive_ = false;
   bool has_server_ = false;
   DeliveryReport report_;

@@ -75,12 +75,16 @@ std::size_t count_names(const std::string& joined_names) {
   return name_count;
 }
 
+BatchKey parse_key(const SqlRow& row) {
+  return {row[0], parse_column(row[1]), row[2], parse_column(row[3])};
+}
+
 /// Each row has the columns of get_key_columns(), and optionally the row id.
 std::vector<BatchReference> parse_references(const std::vector<SqlRow>& rows) {
   std::vector<BatchReference> references;
   references.reserve(rows.size());
   for (const SqlRow& row : rows) {
-    references.push_back({.key = {row[0], parse_column(row[1]), row[2], parse_column(row[3])},
+    references.push_back({.key = parse_key(row),
                           .copy_index = parse_column(row[4]),
                           .row_id = row.size() > 5 ? std::optional{row[5]} : std::nullopt});
   }
@@ -117,6 +121,12 @@ Result<> ResultStore::connect_to_database(const StoreLocation& location, StoreAc
   if (layout_ != StoreLayout::kCurrent) {
     return {};
   }
+  if (access == StoreAccess::kWrite && dialect_ == SqlDialect::kPostgresql) {
+    CURLEW_RETURN_IF_ERROR(prepare_start_table(*connection_));
+    has_start_table_ = true;
+  } else {
+    CURLEW_ASSIGN_OR_RETURN(has_start_table_, has_start_table(*connection_, dialect_));
+  }
   // Without its identifier, a store is still readable, but cannot count toward a majority.
   const auto rows = connection_->run_query({"SELECT store_id FROM curlew_identity"});
   if (!rows && (access == StoreAccess::kWrite || rows.error().kind == ErrorKind::kFailure)) {
@@ -143,7 +153,8 @@ Result<> ResultStore::commit_batches(std::span<const Batch> batches, const RunSt
   std::vector<SqlStatement> statements;
   std::set<std::string> run_ids;
   for (const Batch& batch : batches) {
-    if (stores.store_count > 1 && run_ids.insert(batch.key.run_id).second) {
+    if (stores.store_count > 1 && recorded_run_ != std::pair(batch.key.run_id, stores) &&
+        run_ids.insert(batch.key.run_id).second) {
       statements.push_back(make_membership_statement(batch.key.run_id, stores));
     }
   }
@@ -151,12 +162,23 @@ Result<> ResultStore::commit_batches(std::span<const Batch> batches, const RunSt
     statements.push_back(make_id_statement({absolute_name_, store_id_}));
   }
   const std::size_t record_count = statements.size();
+  std::map<BatchKey, BatchKey> last_keys;
   for (const Batch& batch : batches) {
     statements.push_back(make_insert_statement(batch, 0));
+    if (has_start_table_) {
+      BatchKey& last_key = last_keys[get_header_key(batch.key)];
+      last_key = std::max(last_key, batch.key);
+    }
+  }
+  for (const auto& [header_key, last_key] : last_keys) {
+    statements.push_back(make_start_statement(last_key));
   }
   const auto results = connection_->commit_transaction(statements);
   if (!results) {
     return tl::unexpected(add_name_to_error(results.error()));
+  }
+  if (!run_ids.empty()) {
+    recorded_run_.emplace(*run_ids.rbegin(), stores);
   }
   for (std::size_t index = record_count; const Batch& batch : batches) {
     if (results->at(index++).empty()) {
@@ -329,6 +351,26 @@ Result<std::map<BatchKey, SequenceRange>> ResultStore::list_starts(
                                                       std::uint64_t{parse_column(row[4])} + 1};
   }
   return starts;
+}
+
+Result<std::vector<BatchKey>> ResultStore::list_last_keys(
+    const std::optional<std::string>& run_id) {
+  std::vector<BatchKey> keys;
+  if (!has_start_table_) {
+    return keys;
+  }
+  const std::string select = "SELECT run_id, shard, start_id, last_sequence FROM curlew_starts";
+  CURLEW_ASSIGN_OR_RETURN(
+      const std::vector<SqlRow> rows,
+      run_id ? run_query(select + " WHERE run_id = $1", {*run_id}) : run_query(select));
+  for (const SqlRow& row : rows) {
+    keys.push_back(parse_key(row));
+  }
+  return keys;
+}
+
+Result<> ResultStore::record_last_keys() {
+  return commit_statements(std::array{make_start_backfill_statement()});
 }
 
 Result<std::vector<BatchReference>> ResultStore::scan_table() {

@@ -62,6 +62,14 @@ class ResultStore {
   [[nodiscard]] Result<std::map<BatchKey, SequenceRange>> list_starts(
       const std::optional<std::string>& run_id);
 
+  /// Returns the highest key that was committed for each start, from another table than that of the
+  /// batches. A list that is read later and lacks one of them has lost it. Empty for SQLite.
+  [[nodiscard]] Result<std::vector<BatchKey>> list_last_keys(
+      const std::optional<std::string>& run_id = std::nullopt);
+
+  /// Extends list_last_keys() to every stored batch, such as those of an earlier release.
+  [[nodiscard]] Result<> record_last_keys();
+
   /// Lists all batches without using the index. SQLite only.
   [[nodiscard]] Result<std::vector<BatchReference>> scan_table();
 
@@ -107,6 +115,9 @@ class ResultStore {
   std::unique_ptr<SqlConnection> connection_;
   StoreLayout layout_ = StoreLayout::kEmpty;
   std::string store_id_;
+  bool has_start_table_ = false;
+  /// The run whose set of stores the previous commit has recorded.
+  std::optional<std::pair<std::string, RunStores>> recorded_run_;
   /// The successor of the last key that read_batch() got.
   BatchKey next_key_;
   /// The intact first copies in the range of the last read-ahead, which ends before `ahead_end_`.

@@ -1,6 +1,7 @@
 #include "bench/store/store_schema.h"
 
-#include "bench/store/batch.h"
+#include <array>
+
 #include "common/text.h"
 
 namespace curlew {
@@ -15,6 +16,13 @@ constexpr const char* kCreateBatchTable =
     " start_id TEXT NOT NULL, sequence BIGINT NOT NULL, copy_index BIGINT NOT NULL,"
     " is_last BIGINT NOT NULL, checksum BIGINT NOT NULL, commit_count BIGINT NOT NULL,"
     " payload BYTEA NOT NULL, PRIMARY KEY (run_id, shard, start_id, sequence, copy_index))";
+
+// After a lost page, an index entry can lead to the row of another start, so the keys are compared.
+constexpr const char* kRaiseLastSequence =
+    " ON CONFLICT (run_id, shard, start_id) DO UPDATE SET last_sequence = excluded.last_sequence"
+    " WHERE (starts.run_id, starts.shard, starts.start_id) ="
+    " (excluded.run_id, excluded.shard, excluded.start_id)"
+    " AND starts.last_sequence < excluded.last_sequence";
 
 /// SQLite cannot change a primary key, so the table is copied.
 std::vector<SqlStatement> list_upgrade_statements(SqlDialect dialect) {
@@ -38,6 +46,17 @@ Result<bool> has_column(SqlConnection& connection, SqlDialect dialect, const cha
           ? "SELECT 1 FROM pragma_table_info($1) WHERE name = $2 COLLATE NOCASE"
           : "SELECT 1 FROM pg_attribute WHERE attrelid = to_regclass($1) AND attname = $2";
   CURLEW_ASSIGN_OR_RETURN(const auto rows, connection.run_query({text, {table, column}}));
+  return !rows.empty();
+}
+
+/// The type is in another catalog than the table and its columns, so it outlasts their lost page.
+Result<bool> has_batch_row_type(SqlConnection& connection, SqlDialect dialect) {
+  if (dialect == SqlDialect::kSqlite) {
+    return false;
+  }
+  CURLEW_ASSIGN_OR_RETURN(
+      const auto rows,
+      connection.run_query({"SELECT 1 WHERE to_regtype('curlew_batches') IS NOT NULL"}));
   return !rows.empty();
 }
 
@@ -78,8 +97,12 @@ Result<StoreLayout> detect_layout(SqlConnection& connection, SqlDialect dialect)
     CURLEW_RETURN_IF_ERROR(check_version(connection));
   }
   // In this order, a concurrent creation of the tables is not taken for version 2.
+  CURLEW_ASSIGN_OR_RETURN(const bool has_row_type, has_batch_row_type(connection, dialect));
   CURLEW_ASSIGN_OR_RETURN(const bool has_batches,
                           has_column(connection, dialect, "curlew_batches", "run_id"));
+  if (has_row_type && !has_batches) {
+    return make_input_error("the catalog is damaged: it has only the type of curlew_batches");
+  }
   if (has_batches) {
     CURLEW_ASSIGN_OR_RETURN(const bool has_start_ids,
                             has_column(connection, dialect, "curlew_batches", "start_id"));
@@ -124,8 +147,51 @@ Result<> prepare_schema(SqlConnection& connection, SqlDialect dialect) {
   return {};
 }
 
+Result<bool> has_start_table(SqlConnection& connection, SqlDialect dialect) {
+  return dialect == SqlDialect::kPostgresql
+             ? has_column(connection, dialect, "curlew_starts", "last_sequence")
+             : false;
+}
+
+Result<> prepare_start_table(SqlConnection& connection) {
+  CURLEW_ASSIGN_OR_RETURN(const bool has_table,
+                          has_start_table(connection, SqlDialect::kPostgresql));
+  if (has_table) {
+    return {};
+  }
+  // The lock conflicts only with itself, so that a concurrent writer waits and then sees the table.
+  CURLEW_RETURN_IF_ERROR(connection.commit_transaction(std::array<SqlStatement, 2>{
+      {{"LOCK TABLE curlew_identity IN SHARE UPDATE EXCLUSIVE MODE"},
+       {"CREATE TABLE IF NOT EXISTS curlew_starts (run_id TEXT NOT NULL, shard BIGINT NOT NULL,"
+        " start_id TEXT NOT NULL, last_sequence BIGINT NOT NULL,"
+        " PRIMARY KEY (run_id, shard, start_id))"}}}));
+  // A damaged page among the earlier batches must not refuse new ones. A repair tries again.
+  const auto backfill = connection.commit_transaction(std::array{make_start_backfill_statement()});
+  if (!backfill && backfill.error().kind == ErrorKind::kFailure) {
+    return tl::unexpected(backfill.error());
+  }
+  return {};
+}
+
+SqlStatement make_start_backfill_statement() {
+  static const std::string kText = fmt::format(
+      "INSERT INTO curlew_starts AS starts SELECT run_id, shard, start_id, max(sequence)"
+      " FROM curlew_batches GROUP BY 1, 2, 3 EXCEPT SELECT * FROM curlew_starts ORDER BY 1, 2, 3{}",
+      kRaiseLastSequence);
+  return {kText.c_str()};
+}
+
+SqlStatement make_start_statement(const BatchKey& last_key) {
+  static const std::string kText = fmt::format(
+      "INSERT INTO curlew_starts AS starts VALUES ($1, $2, $3, $4){}", kRaiseLastSequence);
+  return {kText.c_str(),
+          {last_key.run_id, last_key.shard_index, last_key.start_id, last_key.sequence}};
+}
+
 std::vector<SqlStatement> list_index_rebuild_statements() {
-  return {{"REINDEX TABLE curlew_batches"}, {"REINDEX TABLE curlew_run_stores"}};
+  return {{"REINDEX TABLE curlew_batches"},
+          {"REINDEX TABLE curlew_run_stores"},
+          {"REINDEX TABLE curlew_starts"}};
 }
 
 }  // namespace curlew

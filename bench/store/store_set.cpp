@@ -99,12 +99,31 @@ Result<> StoreSet::list_starts(Member& member, const std::vector<std::string>& r
   std::vector<std::optional<std::string>> filters(run_ids.begin(), run_ids.end());
   filters.resize(std::max<std::size_t>(filters.size(), 1));
   const Result<> log_check = member.reader->check_log();
+  std::map<BatchKey, std::uint64_t> committed_ends;
   for (const std::optional<std::string>& run_id : filters) {
+    const auto last_keys = member.reader->list_last_keys(run_id);
+    if (!last_keys && last_keys.error().kind == ErrorKind::kFailure) {
+      return tl::unexpected(last_keys.error());
+    }
+    if (!last_keys) {
+      member.read_error = last_keys.error();
+    }
+    for (const BatchKey& key : last_keys.value_or(std::vector<BatchKey>{})) {
+      committed_ends[get_header_key(key)] = std::uint64_t{key.sequence} + 1;
+    }
     auto starts = member.reader->list_starts(run_id);
     if (!starts) {
       return log_check ? tl::unexpected(starts.error()) : log_check;
     }
     member.starts.merge(*starts);
+  }
+  for (const auto& [header_key, range] : member.starts) {
+    member.lacks_last_keys |=
+        member.location.is_remote() && committed_ends[header_key] < range.end_sequence;
+  }
+  for (const auto& [header_key, end_sequence] : committed_ends) {
+    SequenceRange& range = member.starts[header_key];
+    range.end_sequence = std::max(range.end_sequence, end_sequence);
   }
   if (auto membership = log_check.and_then([&] { return member.reader->read_membership(); })) {
     member.membership = std::move(*membership);
@@ -164,6 +183,14 @@ std::vector<BatchKey> StoreSet::list_batch_keys(const std::string& run_id) {
   for (const Member& member : members_) {
     for (const BatchReference& reference : member.references) {
       keys.insert(reference.key);
+    }
+    for (auto start = member.starts.lower_bound({.run_id = run_id});
+         start != member.starts.end() && start->first.run_id == run_id; ++start) {
+      BatchKey last_key = start->first;
+      last_key.sequence = static_cast<std::uint32_t>(start->second.end_sequence - 1);
+      if (member.reader && member.location.is_remote()) {
+        keys.insert(std::move(last_key));
+      }
     }
   }
   return {keys.begin(), keys.end()};
@@ -357,6 +384,16 @@ StoreLocations StoreSet::list_stores_with_key(const BatchKey& key) const {
   return locations;
 }
 
+void StoreSet::record_last_keys() {
+  for (Member& member : members_) {
+    // A store without an identifier has earlier tables, which a write would upgrade.
+    if (member.lacks_last_keys && is_repairable(member) && !member.get_store_id().empty()) {
+      write_to_member(member, &ResultStore::record_last_keys);
+      member.write_error.reset();  // The batches are intact without these records.
+    }
+  }
+}
+
 Result<std::int64_t> StoreSet::scrub_stores(bool accepts_loss) {
   std::int64_t batch_count = 0;
   std::int64_t damaged_count = 0;
@@ -370,14 +407,17 @@ Result<std::int64_t> StoreSet::scrub_stores(bool accepts_loss) {
     for (const BatchKey& key : keys) {
       ++batch_count;
       if (!read_batch(key)) {
-        print_log_line(fmt::format("{} is damaged in every store that has it: {}",
-                                   describe_batch(key), join_names(list_stores_with_key(key))));
+        const std::string names = join_names(list_stores_with_key(key));
+        print_log_line(
+            describe_batch(key) +
+            (names.empty() ? " is lost" : " is damaged in every store that has it: " + names));
         ++damaged_count;
       }
     }
   }
   flush_repairs();
   record_membership(has_all_runs_);
+  record_last_keys();
   if (accepts_loss) {
     clear_possible_loss();
   }

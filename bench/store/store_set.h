@@ -43,7 +43,8 @@ class StoreSet {
 
   [[nodiscard]] std::vector<std::string> list_run_ids() const;
 
-  /// Returns the keys in order.
+  /// Returns the keys in order. They include the last key of each start that a store has committed,
+  /// even if its row is lost.
   [[nodiscard]] std::vector<BatchKey> list_batch_keys(const std::string& run_id);
 
   /// Verifies the batch in every store, and queues it for those without an intact copy. Returns
@@ -81,7 +82,9 @@ class StoreSet {
     std::optional<Error> read_error;
     bool is_absent = false;
     StoreMembership membership;
+    /// A range also covers the batches that the store has committed and lost.
     std::map<BatchKey, SequenceRange> starts;
+    bool lacks_last_keys = false;  ///< See ResultStore::record_last_keys().
     /// The copies of the run `listed_run_id_`, in the order of their keys.
     std::vector<BatchReference> references;
     std::optional<ResultStore> writer;
@@ -106,6 +109,7 @@ class StoreSet {
   void list_references(const std::string& run_id);
   bool has_equal_copies(const BatchKey& header_key) const;
   StoreLocations list_stores_with_key(const BatchKey& key) const;
+  void record_last_keys();
   void repair_run(const std::string& run_id);
   Result<> check_aliases() const;
   Result<> check_members(const StoreLocations& replacements) const;

@@ -1,4 +1,4 @@
-"""One of the two stores that have a batch is damaged."""
+"""A store that has a batch is damaged."""
 
 import contextlib
 import re
@@ -104,7 +104,68 @@ def test_damage_to_one_of_two_copies_loses_no_batch(
         assert [show_run(tmp_path, score["run_id"], option) for score in scores] == scores
 
 
-@pytest.mark.parametrize("index", [BATCH_INDEX, "'curlew_run_stores_pkey'"])
+def assert_loss_is_reported(directory: Path, url: str) -> None:
+    for arguments in (["repair", f"--results={url}"], ["deliver", url, "--results=partial.db"]):
+        result = run_program("curlew-bench", "results", *arguments, cwd=directory)
+        assert result.returncode != 0 and re.search("is lost|is damaged", result.stderr), result
+    result = run_program("curlew-bench", "results", "show", f"--results={url}", cwd=directory)
+    assert result.returncode != 0, result.stdout
+
+
+@pytest.mark.parametrize("kind", ["zeroed", "truncated", "stale"])
+@pytest.mark.parametrize("kept_count", [0, 30])
+def test_single_store_reports_the_loss_of_a_whole_run_or_of_its_end(
+    cluster: Cluster, tmp_path: Path, kind: str, kept_count: int
+) -> None:
+    url, option = cluster.urls[0], cluster.options[0]
+    record_run(tmp_path, "first", option)
+    path = cluster.find_relation_file(0, BATCH_TABLE)
+    kept_contents = path.read_bytes()
+    with start_recording(tmp_path, "second", option) as recording:
+        if kept_count:
+            recording.submit_batches(kept_count)
+            recording.wait_for_acknowledgements()
+            kept_contents = cluster.find_relation_file(0, BATCH_TABLE).read_bytes()
+        recording.submit_batches(60 - kept_count)
+        score = recording.finish_run()
+    run_bench(tmp_path, "results", "deliver", url, "--results=backup.db")
+    cluster.query_as_superuser(0, "CHECKPOINT")
+    cluster.kill_node(0)
+    lost_contents = {"zeroed": bytes(path.stat().st_size), "truncated": b"", "stale": kept_contents}
+    path.write_bytes(lost_contents[kind])
+    cluster.resume_nodes()
+
+    assert_loss_is_reported(tmp_path, url)
+    run_bench(tmp_path, "results", "deliver", "backup.db", cluster.options[1])
+    assert show_run(tmp_path, cluster.options[1]) == score
+
+
+@pytest.mark.parametrize("first_command", ["run", "repair"])
+def test_runs_without_a_recorded_end_get_one(
+    cluster: Cluster, tmp_path: Path, first_command: str
+) -> None:
+    url, option = cluster.urls[0], cluster.options[0]
+    record_run(tmp_path, "earlier", option)
+    run_query(url, "DROP TABLE curlew_starts")  # Release 0.6.0 has no such table.
+    run_bench(tmp_path, "results", "list", option)
+    if first_command == "run":
+        record_run(tmp_path, "later", option)
+    else:
+        run_bench(tmp_path, "results", "repair", option)
+    run_query(url, "DELETE FROM curlew_batches WHERE run_id = 'earlier'")
+    assert_loss_is_reported(tmp_path, url)
+
+
+@pytest.mark.parametrize(("catalog", "column"), [("pg_class", "oid"), ("pg_attribute", "attrelid")])
+def test_single_store_that_lost_a_catalog_page_is_not_empty(
+    cluster: Cluster, tmp_path: Path, catalog: str, column: str
+) -> None:
+    record_run(tmp_path, "run", cluster.options[0])
+    cluster.query_as_superuser(0, f"DELETE FROM {catalog} WHERE {column} = {BATCH_TABLE}::regclass")
+    assert_loss_is_reported(tmp_path, cluster.urls[0])
+
+
+@pytest.mark.parametrize("index", [BATCH_INDEX, "'curlew_run_stores_pkey'", "'curlew_starts_pkey'"])
 def test_next_run_rebuilds_a_damaged_index(cluster: Cluster, tmp_path: Path, index: str) -> None:
     option = cluster.options[0]
     scores = [record_run(tmp_path, "first", option)]
