@@ -227,8 +227,10 @@ Result<> BatchSender::send_batches(Member& member, Duration& retry_delay,
 
 Result<ResultStore> BatchSender::connect_to_store(Member& member,
                                                   const std::stop_token& stop_token) {
+  // Nobody waits for this thread before a stop request, so even the slowest disk can commit.
   CURLEW_ASSIGN_OR_RETURN(
-      ResultStore store, ResultStore::open_store(member.location, StoreAccess::kWrite, stop_token));
+      ResultStore store,
+      ResultStore::open_store(member.location, StoreAccess::kWrite, stop_token, Duration::max()));
   if (options_.new_header_key) {
     CURLEW_RETURN_IF_ERROR(refuse_other_start(store, *options_.new_header_key));
   }

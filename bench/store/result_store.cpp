@@ -99,17 +99,21 @@ ResultStore::ResultStore(const StoreLocation& location)
       dialect_(location.is_remote() ? SqlDialect::kPostgresql : SqlDialect::kSqlite) {}
 
 Result<ResultStore> ResultStore::open_store(const StoreLocation& location, StoreAccess access,
-                                            const std::stop_token& stop_token) {
+                                            const std::stop_token& stop_token,
+                                            Duration stall_timeout) {
   ResultStore store(location);
-  if (const Result<> outcome = store.connect_to_database(location, access, stop_token); !outcome) {
+  if (const Result<> outcome =
+          store.connect_to_database(location, access, stop_token, stall_timeout);
+      !outcome) {
     return tl::unexpected(store.add_name_to_error(outcome.error()));
   }
   return store;
 }
 
 Result<> ResultStore::connect_to_database(const StoreLocation& location, StoreAccess access,
-                                          const std::stop_token& stop_token) {
-  CURLEW_ASSIGN_OR_RETURN(connection_, location.open_connection(access, stop_token));
+                                          const std::stop_token& stop_token,
+                                          Duration stall_timeout) {
+  CURLEW_ASSIGN_OR_RETURN(connection_, location.open_connection(access, stop_token, stall_timeout));
   if (access == StoreAccess::kWrite) {
     CURLEW_RETURN_IF_ERROR(prepare_schema(*connection_, dialect_));
     layout_ = StoreLayout::kCurrent;

@@ -37,9 +37,9 @@ class ResultStore {
  public:
   /// StoreAccess::kWrite creates or upgrades the tables. It refuses a SQLite file with a damaged
   /// structure, in which any write may overwrite intact batches, and reads the whole file for that.
-  [[nodiscard]] static Result<ResultStore> open_store(const StoreLocation& location,
-                                                      StoreAccess access,
-                                                      const std::stop_token& stop_token = {});
+  [[nodiscard]] static Result<ResultStore> open_store(
+      const StoreLocation& location, StoreAccess access, const std::stop_token& stop_token = {},
+      Duration stall_timeout = kRequiredStoreTimeout);
 
   /// Success means that the store durably has an intact copy of each batch. Committing a batch
   /// again is harmless. No row is ever replaced: a damaged copy gets another beside it, and
@@ -99,7 +99,7 @@ class ResultStore {
   explicit ResultStore(const StoreLocation& location);
 
   Result<> connect_to_database(const StoreLocation& location, StoreAccess access,
-                               const std::stop_token& stop_token);
+                               const std::stop_token& stop_token, Duration stall_timeout);
   Error add_name_to_error(const Error& error) const;
   Result<std::vector<SqlRow>> run_query(const std::string& text,
                                         std::vector<SqlParameter> parameters = {});

@@ -193,8 +193,17 @@ class ShardRecorder final : public RunRecorder {
     outbox_sender_->stop_sending();
     // A file that has not accepted the header may be another run's.
     if (outbox_sender_->get_acknowledged_count() > 0) {
-      std::error_code ignored_error;
-      std::filesystem::remove(outbox_path_, ignored_error);
+      const auto remove_file = [path = outbox_path_]() -> Result<> {
+        std::error_code ignored_error;
+        std::filesystem::remove(path, ignored_error);
+        return {};
+      };
+      if (const Result<> outcome =
+              DiskCallThread(outbox_path_, {}).run_call(remove_file, {kOptionalStoreTimeout});
+          !outcome) {
+        print_log_line(fmt::format("cannot delete the outbox {}: {}", outbox_path_.string(),
+                                   outcome.error().message));
+      }
     }
   }
 

@@ -103,7 +103,8 @@ Result<std::shared_ptr<const void>> register_sqlite_connection(
     bool is_checked = false;
   };
   static std::mutex map_mutex;
-  static std::map<std::filesystem::path, std::weak_ptr<Registration>> registrations;
+  // Never destroyed, because an abandoned call can resume while the process exits.
+  static auto& registrations = *new std::map<std::filesystem::path, std::weak_ptr<Registration>>;
   std::unique_lock map_lock(map_mutex);
   std::erase_if(registrations, [](const auto& entry) { return entry.second.expired(); });
   std::shared_ptr<Registration> registration = registrations[real_path].lock();

@@ -5,8 +5,8 @@
 #include <map>
 
 #include "bench/store/postgresql_connection.h"
-#include "bench/store/sqlite_connection.h"
 #include "bench/store/store_schema.h"
+#include "bench/store/threaded_connection.h"
 #include "common/text.h"
 
 namespace curlew {
@@ -49,6 +49,16 @@ bool is_keyword_string(const std::string& text) {
           parse_options(text.substr(0, keyword_end) + "=''") != nullptr);
 }
 
+bool is_same_file(const std::string& first_name, const std::string& second_name) {
+  std::error_code error;
+  const auto resolve_path = [&error](const std::string& name) {
+    return std::filesystem::weakly_canonical(std::filesystem::absolute(name, error), error);
+  };
+  const std::filesystem::path path = resolve_path(first_name);
+  return std::filesystem::equivalent(first_name, second_name, error) ||
+         (!path.empty() && path == resolve_path(second_name));
+}
+
 }  // namespace
 
 StoreLocation::StoreLocation(const std::filesystem::path& sqlite_path) : name_(sqlite_path) {}
@@ -76,23 +86,20 @@ Result<StoreLocation> StoreLocation::parse_location(const std::string& text) {
 }
 
 Result<std::unique_ptr<SqlConnection>> StoreLocation::open_connection(
-    StoreAccess access, const std::stop_token& stop_token) const {
+    StoreAccess access, const std::stop_token& stop_token, Duration stall_timeout) const {
   return is_remote()
              ? connect_to_postgresql(url_, access, list_index_rebuild_statements(), stop_token)
-             : connect_to_sqlite(name_, access);
+             : connect_to_sqlite_with_timeout(name_, access, stall_timeout, stop_token);
 }
 
 bool StoreLocation::is_same_as(const StoreLocation& other) const {
   if (is_remote() || other.is_remote()) {
     return url_ == other.url_;
   }
-  std::error_code error;
-  const auto resolve_path = [&error](const std::string& name) {
-    return std::filesystem::weakly_canonical(std::filesystem::absolute(name, error), error);
+  const auto compare_files = [first = name_, second = other.name_]() -> Result<bool> {
+    return is_same_file(first, second);
   };
-  const std::filesystem::path path = resolve_path(name_);
-  return std::filesystem::equivalent(name_, other.name_, error) ||
-         (!path.empty() && path == resolve_path(other.name_));
+  return DiskCallThread(name_, {}).run_call(compare_files, {kStragglerTimeout}).value_or(false);
 }
 
 Result<StoreLocations> parse_locations(const std::vector<std::string>& texts) {

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "bench/store/disk_call_thread.h"
 #include "bench/store/sql_connection.h"
 #include "common/result.h"
 #include "common/units.h"
@@ -26,11 +27,14 @@ class StoreLocation {
   /// Returns the path, or the hosts and database of the URL.
   [[nodiscard]] const std::string& get_name() const { return name_; }
 
-  /// Compares only the locations. Other aliases show in the identifiers of the opened stores.
+  /// Compares only the locations. Other aliases, and those on a stalled disk, show in the
+  /// identifiers of the opened stores.
   [[nodiscard]] bool is_same_as(const StoreLocation& other) const;
 
+  /// `stall_timeout` limits each wait for a SQLite file's disk. A server has a fixed timeout.
   [[nodiscard]] Result<std::unique_ptr<SqlConnection>> open_connection(
-      StoreAccess access, const std::stop_token& stop_token) const;
+      StoreAccess access, const std::stop_token& stop_token,
+      Duration stall_timeout = kRequiredStoreTimeout) const;
 
  private:
   StoreLocation(std::string name, std::string url);

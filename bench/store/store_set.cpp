@@ -30,7 +30,10 @@ bool is_absent_file(const StoreLocation& location) {
 StoreSet::StoreSet(const StoreLocations& locations, const Options& options)
     : run_stores_(describe_stores(locations)),
       stop_token_(options.stop_token),
-      has_all_runs_(options.run_ids.empty()) {
+      has_all_runs_(options.run_ids.empty()),
+      stall_timeout_(options.waits_for_every_store || locations.size() == 1
+                         ? kRequiredStoreTimeout
+                         : kOptionalStoreTimeout) {
   for (const StoreLocation& location : locations) {
     members_.push_back({.location = location});
   }
@@ -58,8 +61,9 @@ void StoreSet::open_members(const Options& options) {
   std::size_t connected_count = 0;
   const auto open_member = [&](Member& member) -> Result<> {
     auto store = ResultStore::open_store(member.location, StoreAccess::kRead,
-                                         member.stop_source.get_token());
-    member.is_absent = !store && is_absent_file(member.location);
+                                         member.stop_source.get_token(), stall_timeout_);
+    member.is_absent =
+        !store && store.error().kind == ErrorKind::kBadInput && is_absent_file(member.location);
     {
       const std::scoped_lock lock(mutex);
       connecting_members.erase(&member);
@@ -295,8 +299,8 @@ bool StoreSet::write_to_member(Member& member, const std::function<Result<>(Resu
   const auto attempt_write = [&]() -> Result<> {
     if (!member.writer) {
       CURLEW_ASSIGN_OR_RETURN(
-          member.writer,
-          ResultStore::open_store(member.location, StoreAccess::kWrite, stop_token_));
+          member.writer, ResultStore::open_store(member.location, StoreAccess::kWrite, stop_token_,
+                                                 stall_timeout_));
     }
     // An empty store had no identifier when the set was opened.
     return check_aliases().and_then([&] { return write(*member.writer); });

@@ -24,7 +24,7 @@ class StoreSet {
     /// Restricts the set to these runs, unless it is empty.
     std::vector<std::string> run_ids;
     /// If false, a store that takes kStragglerTimeout longer to connect than a majority is left
-    /// out.
+    /// out, and so is one whose disk stalls for kOptionalStoreTimeout.
     bool waits_for_every_store = true;
     std::stop_token stop_token;
   };
@@ -131,6 +131,7 @@ class StoreSet {
   RunStores run_stores_;
   std::stop_token stop_token_;
   bool has_all_runs_;
+  Duration stall_timeout_;
   std::vector<Member> members_;
   bool may_lack_batches_ = false;  ///< As of the opening; see StoreMembership.
   std::set<BatchKey> header_keys_;

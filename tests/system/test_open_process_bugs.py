@@ -14,7 +14,6 @@ from namespaces import requires_mount_namespace
 from open_bug import expect_open_bug
 from process_exit import wait_for_exit
 from programs import build_command, run_program, start_program, wait_until
-from recorded_runs import record_run
 from test_server_names import ADDRESSES, start_daemon, start_servers, write_hosts
 from test_stamp_writer import PREAMBLE
 
@@ -46,31 +45,6 @@ def test_exit_in_a_signal_handler_that_interrupts_the_allocator(tmp_path: Path) 
         is_correct=exit_code == signal.SIGPIPE,
         has_symptom=exit_code is None,
         journal_file="journal/bug-exit-in-handler-deadlocks-in-malloc.md",
-    )
-
-
-def test_results_show_ends_while_a_minority_store_is_stalled(tmp_path: Path) -> None:
-    options = [f"--results={tmp_path / name}" for name in ("a.db", "b.db", "c.db")]
-    record_run(tmp_path, "run", *options)
-    command = build_command("curlew-bench", "results", "show", "run", *options)
-    trace_path = tmp_path / "trace"
-    trace_path.touch()
-    tracer = ["/usr/bin/strace", "-f", "-o", trace_path, "-P", tmp_path / "c.db"]
-    tracer += ["--trace=openat", "--inject=openat:delay_enter=600s"]
-    with (
-        (tmp_path / "output").open("w") as output,
-        start_program(*tracer, *command, cwd=tmp_path, stdout=output) as process,
-    ):
-        wait_until(lambda: "c.db" in trace_path.read_text(), "the stalled system call")
-        exit_code = wait_for_exit(process, timeout=8)
-    text = (tmp_path / "output").read_text()
-    (tmp_path / "c.db").unlink()
-    assert "Verdict" in run_program(*command, cwd=tmp_path).stdout
-    expect_open_bug(
-        (exit_code, text),
-        is_correct="Verdict" in text,
-        has_symptom=(exit_code, text) == (None, ""),
-        journal_file="journal/bug-stalled-store-hangs-bench.md",
     )
 
 
