@@ -11,4 +11,4 @@ None has a test. The first two were seen on real programs, on a heavily loaded m
 ## Live runs
 
 A model tester ran `storm-realistic-short` with 510 hosts after a warmup of 12 minutes. `live` had 35% of the bounds within 50 us, and `simulate` 45%. Reading replies at the next timer explains about one point.
-`live` also failed scenarios with a counter jump that `simulate` passed. a68c3bb6 does both too, and neither has been examined.
+a68c3bb6 does that too, and it has not been examined.

@@ -29,9 +29,6 @@ void DaemonInbox::receive_ptp_result(PtpDelivery delivery, HostInstant now,
 }
 
 void DaemonInbox::deliver_buffered_events(HostInstant now) {
-  if (suspended_duration_ > Duration::zero()) {
-    host_.handle_counter_discontinuity(std::exchange(suspended_duration_, {}), now.counter);
-  }
   for (const auto& [reply, receive_counter] : std::exchange(buffered_replies_, {})) {
     deliver_reply(reply, receive_counter, now);
   }

@@ -28,9 +28,7 @@ class DaemonInbox {
 
   void receive_reply(const IncomingReply& reply, HostInstant now, bool is_daemon_running);
   void receive_ptp_result(PtpDelivery delivery, HostInstant now, bool is_daemon_running);
-  void add_suspension(Duration duration) { suspended_duration_ += duration; }
 
-  /// Reports the suspensions, and then delivers what has been buffered.
   void deliver_buffered_events(HostInstant now);
 
  private:
@@ -44,7 +42,6 @@ class DaemonInbox {
   /// Each element has its receive timestamp.
   std::vector<std::pair<IncomingReply, CounterTicks>> buffered_replies_;
   std::vector<std::pair<PtpDelivery, CounterTicks>> buffered_ptp_results_;
-  Duration suspended_duration_{};
 };
 
 }  // namespace curlew

@@ -138,6 +138,9 @@ void SimulatedHost::plan_epoch(sim::ScenarioTime epoch_end, std::size_t worker_i
   if (!condition_.is_daemon_running()) {
     return;
   }
+  if (has_unaccepted_suspend()) [[unlikely]] {
+    accept_suspend();
+  }
   daemon_->get_inbox().deliver_buffered_events(get_instant());
   daemon_->plan_polls(now_, epoch_end);
 }
@@ -249,7 +252,8 @@ void SimulatedHost::set_tally(Tally& tally) {
 
 void SimulatedHost::report_page() {
   if (observer_ != nullptr) {
-    observer_->handle_page(now_, page_, condition_.are_applications_running());
+    observer_->handle_page(now_, page_,
+                           condition_.are_applications_running() && !has_unaccepted_suspend());
   }
 }
 
@@ -287,7 +291,8 @@ void SimulatedHost::take_probe(bool is_scored) {
     probe.honest_width = honest_bound_.compute_width(to_counter_time(now_counter_));
   } else {
     honest_bound_.discard_widths();
-    probe.estimate = observe_estimate(find_recorded_time(page_, now_counter_));
+    probe.estimate = observe_estimate(
+        has_unaccepted_suspend() ? RecordedTime{} : find_recorded_time(page_, now_counter_));
   }
   scorer_.record_probe(probe, *tally_);
   if (probe.answer && is_bound_sampled(scenario_, host_index_, now_) &&
@@ -314,7 +319,8 @@ void SimulatedHost::take_resync_probe() {
 }
 
 Probe SimulatedHost::read_page(Reading& reading) {
-  reading = read_page_at(page_, now_counter_);
+  reading = has_unaccepted_suspend() ? Reading{.counter = now_counter_}
+                                     : read_page_at(page_, now_counter_);
   return ground_truth_.make_probe(reading, now_, counter_.get_rate(now_));
 }
 
@@ -327,6 +333,9 @@ sim::BoundOffsets SimulatedHost::read_bound() {
 void SimulatedHost::apply_fault(const sim::HostFault& fault) {
   using enum sim::HostFaultKind;
   const bool was_powered_off = condition_.is_powered_off;
+  if (condition_.is_daemon_running() && !has_unaccepted_suspend()) {
+    verified_counter_ = now_counter_;
+  }
   condition_.apply_fault(fault);
   switch (fault.kind) {
     case kDiskSnapshot:
@@ -340,6 +349,7 @@ void SimulatedHost::apply_fault(const sim::HostFault& fault) {
       stop_daemon();
       disk_.lose_power();
       page_ = {};
+      accepted_suspended_time_ = {};
       history_.flush_probes();
       break;
     case kStart:
@@ -347,12 +357,8 @@ void SimulatedHost::apply_fault(const sim::HostFault& fault) {
       break;
     case kPause:
     case kResume:
-      break;
     case kFreeze:
     case kThaw:
-      if (daemon_) {
-        daemon_->get_inbox().add_suspension(fault.amount);
-      }
       break;
     case kDiskMode:
       disk_.set_fault_mode(fault.disk_mode);
@@ -360,6 +366,15 @@ void SimulatedHost::apply_fault(const sim::HostFault& fault) {
     case kCounterJump:
       has_counter_jumped_ = true;
       break;
+  }
+}
+
+void SimulatedHost::accept_suspend() {
+  const Duration earlier_time = std::exchange(accepted_suspended_time_, condition_.suspended_time);
+  daemon_->get_host().handle_counter_discontinuity(condition_.suspended_time - earlier_time,
+                                                   now_counter_);
+  if (verified_counter_ < now_counter_) {
+    daemon_->get_host().end_estimate_since(verified_counter_);
   }
 }
 

@@ -93,6 +93,11 @@ class SimulatedHost final : private HostActions {
   sim::BoundOffsets read_bound();
 
   void apply_fault(const sim::HostFault& fault);
+  /// Readers then have no answer, as with the SuspendRecord of a real page.
+  [[nodiscard]] bool has_unaccepted_suspend() const {
+    return condition_.suspended_time != accepted_suspended_time_;
+  }
+  void accept_suspend();
   void start_daemon();
   void restart_daemon(const sim::HostFault& fault, bool is_reboot);
   void stop_daemon();
@@ -107,6 +112,9 @@ class SimulatedHost final : private HostActions {
   CounterTicks now_counter_ = 0;
   std::unique_ptr<SimulatedDaemon> daemon_;
   sim::HostCondition condition_;
+  Duration accepted_suspended_time_{};
+  /// The counter when a daemon last ran before a fault.
+  CounterTicks verified_counter_ = 0;
   bool has_counter_jumped_ = false;
   sim::HostCounter counter_;
   HostNetwork network_;

@@ -174,17 +174,17 @@ Result<> prepare_start_table(SqlConnection& connection) {
 }
 
 SqlStatement make_start_backfill_statement() {
-  static const std::string kText = fmt::format(
+  static const std::string text = fmt::format(
       "INSERT INTO curlew_starts AS starts SELECT run_id, shard, start_id, max(sequence)"
       " FROM curlew_batches GROUP BY 1, 2, 3 EXCEPT SELECT * FROM curlew_starts ORDER BY 1, 2, 3{}",
       kRaiseLastSequence);
-  return {kText.c_str()};
+  return {text.c_str()};
 }
 
 SqlStatement make_start_statement(const BatchKey& last_key) {
-  static const std::string kText = fmt::format(
+  static const std::string text = fmt::format(
       "INSERT INTO curlew_starts AS starts VALUES ($1, $2, $3, $4){}", kRaiseLastSequence);
-  return {kText.c_str(),
+  return {text.c_str(),
           {last_key.run_id, last_key.shard_index, last_key.start_id, last_key.sequence}};
 }
 

@@ -2,8 +2,7 @@
 
 import contextlib
 import json
-import os
-import signal
+import subprocess
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -25,21 +24,16 @@ def run_with_stalled_store(directory: Path, calls: str, *command: object) -> Ite
         tracer += ["-P", path]
     with (
         output_path.open("w") as output,
-        open(os.devnull) as empty_input,
         start_program(
             *(*tracer, *command),
             cwd=directory,
-            stdin=empty_input,
+            stdin=subprocess.DEVNULL,
             stdout=output,
             stderr=output,
-            start_new_session=True,
-        ) as process,
+        ),
     ):
-        try:
-            wait_until(trace_path.read_text, "the stalled system call")
-            yield output_path
-        finally:
-            os.killpg(process.pid, signal.SIGKILL)
+        wait_until(trace_path.read_text, "the stalled system call")
+        yield output_path
 
 
 @pytest.mark.parametrize("calls", ["openat", "%stat,newfstatat", "pread64"])

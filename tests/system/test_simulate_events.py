@@ -4,7 +4,7 @@ import json
 from pathlib import Path
 from typing import Any
 
-from open_bug import expect_open_bug
+import pytest
 from programs import run_program
 
 
@@ -35,13 +35,13 @@ def test_few_background_hosts_load_a_slow_server(tmp_path: Path) -> None:
     assert score["verdict"] == "passed"
 
 
-def test_suspend_without_a_daemon_breaks_no_promise(tmp_path: Path) -> None:
-    events = '{at = "6m20s", duration = "30s", kind = "restart", mode = "crash"},'
+@pytest.mark.parametrize("downtime", ['kind = "restart", mode = "crash"', 'kind = "pause"'])
+def test_suspend_without_a_running_daemon_breaks_no_promise(tmp_path: Path, downtime: str) -> None:
+    events = f'{{at = "6m20s", duration = "30s", {downtime}}},'
+    control = simulate_site(tmp_path, "", events, "--hosts=2")
+    assert control["verdict"] == "passed" and control["availability"] > 0.95
     events += '{at = "6m30s", duration = "3s", kind = "suspend"}'
-    verdict = simulate_site(tmp_path, "", events, "--hosts=2")["verdict"]
-    expect_open_bug(
-        verdict,
-        is_correct=verdict == "passed",
-        has_symptom=verdict == "failed",
-        journal_file="bug-suspend-event-fails-falsely.md",
-    )
+    score = simulate_site(tmp_path, "", events, "--hosts=2")
+    assert (score["verdict"], score["refined_coverage"]) == ("passed", 1)
+    # Of the 117 probed seconds, the 17 from the resume to the daemon's return have no answer.
+    assert 90 / 117 < score["availability"] <= 100 / 117
