@@ -1,16 +1,14 @@
 # A writer kept its process alive after `pthread_exit` in main
 
-**Status:** A limit since [stamp-format-3](stamp-format-3.md): the library no longer calls `exit`. The test is `test_process_ends_once_its_last_thread_has_closed_the_writers`.
-
-**Found by:** the model tester of the clients.
+**Found by:** the model tester of the clients. Release 0.5.0 had a fix, which [stamp-format-3](stamp-format-3.md) removed.
 
 **Symptom:** The process stayed after its last application thread had ended, and ignored SIGTERM.
 
-**Cause:** The writer's thread runs until the close, and blocks all signals.
+**Cause:** The writer's threads run until the close, and block all signals.
 
-**Fix:** Once `/proc` shows no other live thread, the library calls `exit(0)`, as the C library would. Ending the
-writer's thread instead deadlocks: the C library then calls `exit` again in the sync thread of an exit handler's close.
+**Fix:** Once the main thread is a zombie and `/proc/self/task` has only the writers' threads, a sync thread calls `exit(0)`, as the C library would. The check needs no descriptor. Ending the
+writers' threads instead would leave none to write at the exit.
 
-**Cost:** One `readlink` every 20 ms in each writer's thread. Without `/proc`, the process still stays.
+**Cost:** One `readlink` every 0.5 s for each writer. Without `/proc`, or beside a thread of another library, the process still stays.
 
-**Test:** `test_process_ends_with_its_last_application_thread` in `test_stamp_writer_lifetime.py`.
+**Test:** `test_process_ends_with_its_last_application_thread`.

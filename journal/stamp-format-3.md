@@ -111,7 +111,7 @@ the header's identifiers close [merge-splits-unfinished-file](bug-merge-splits-u
 [merge-splits-series-archived-at-restart](bug-merge-splits-series-archived-at-restart.md), and the last block shows
 [a writer's missing last file](bug-merge-misses-last-file.md). The loss of every file of a restarted writer still cannot show in the earlier files.
 
-Now documented limits: [writer-uses-reused-descriptors](bug-writer-uses-reused-descriptors.md) and
+These became documented limits: [writer-uses-reused-descriptors](bug-writer-uses-reused-descriptors.md) and
 [writer-outlives-application-threads](bug-writer-outlives-application-threads.md).
 
 ## On an idle machine

@@ -2,6 +2,8 @@
 
 #include <pthread.h>
 #include <sched.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include <csignal>
 #include <cstdint>
@@ -13,6 +15,10 @@
 
 namespace curlew {
 namespace {
+
+// A thread counts only while it exists.
+std::atomic<std::uint64_t> started_thread_count = 0;
+std::atomic<std::uint64_t> stopped_thread_count = 0;
 
 /// Keeps `thread` from competing with a caller that is real-time or pinned to one processor.
 void isolate_from_caller(pthread_t thread) {
@@ -53,6 +59,7 @@ void BackgroundThread::start_thread(const char* name, std::chrono::nanoseconds i
 
 void BackgroundThread::repeat_function(std::chrono::nanoseconds interval,
                                        const std::function<void()>& function) {
+  ++started_thread_count;
   for (std::int64_t start_ns = read_posix_clock_ns(CLOCK_MONOTONIC);; function()) {
     const std::int64_t deadline_ns =
         start_ns + std::exchange(next_interval_, {}).value_or(interval).count();
@@ -61,6 +68,7 @@ void BackgroundThread::repeat_function(std::chrono::nanoseconds interval,
     while (::sem_trywait(&wake_signal_) == 0) {
     }
     if (is_stopping_) {
+      ++stopped_thread_count;
       return;
     }
     start_ns = read_posix_clock_ns(CLOCK_MONOTONIC);
@@ -71,8 +79,24 @@ void BackgroundThread::stop_thread() {
   if (thread_.joinable()) {
     is_stopping_ = true;
     wake_thread();
-    thread_.join();
+    thread_.get_id() == std::this_thread::get_id() ? thread_.detach() : thread_.join();
   }
 }
+
+bool BackgroundThread::has_application_ended() {
+  // The main thread stays as a zombie, which has no executable.
+  if (char target = 0; ::readlink("/proc/self/exe", &target, 1) >= 0 || errno != ENOENT) {
+    return false;
+  }
+  // "." and the name of the directory, and the zombie.
+  constexpr std::uint64_t kOtherLinkCount = 3;
+  // In this order, the difference includes only threads that exist throughout the call of stat().
+  const std::uint64_t started_count = started_thread_count;
+  struct stat status {};
+  return ::stat("/proc/self/task", &status) == 0 &&
+         status.st_nlink + stopped_thread_count == started_count + kOtherLinkCount;
+}
+
+void BackgroundThread::reset_count() { started_thread_count = stopped_thread_count = 0; }
 
 }  // namespace curlew

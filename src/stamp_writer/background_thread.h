@@ -29,8 +29,15 @@ class BackgroundThread {
   /// For the function to call: replaces the interval from its current call to its next one.
   void set_next_interval(std::chrono::nanoseconds interval) { next_interval_ = interval; }
 
-  /// Waits for a running call of the function.
+  /// Waits for a running call of the function, unless that is the caller. The object must then
+  /// outlive the thread.
   void stop_thread();
+
+  /// Returns whether the main thread has ended, and only threads of this class remain. Needs /proc.
+  [[nodiscard]] static bool has_application_ended();
+
+  /// For a forked child, which has none of its parent's threads.
+  static void reset_count();
 
  private:
   void repeat_function(std::chrono::nanoseconds interval, const std::function<void()>& function);

@@ -3,6 +3,7 @@
 #include <pthread.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <atomic>
 #include <cerrno>
 #include <cstdlib>
@@ -16,8 +17,15 @@
 #include "stamp_writer/errno_check.h"
 #include "stamp_writer/event_writer.h"
 #include "stamp_writer/signal_deferral.h"
+#include "stamp_writer/signal_safe_wait.h"
 
 namespace {
+
+int wait_for_request(const curlew::EventWriter& writer, curlew::SignalSafeWait& wait) {
+  return wait.wait_until([&writer] { return !writer.has_pending_request(); })
+             ? writer.get_error_number()
+             : ETIMEDOUT;
+}
 
 /// The open writers of one process. It is never destroyed, because static destructors may still
 /// close writers. A forked child abandons its copy, with the copies of the writers and their locks.
@@ -33,9 +41,8 @@ class WriterRegistry {
     }
     // Without a lock, which fork() could leave held. A second registration is harmless.
     if (!has_handlers) {
-      curlew::check_error_number(
-          ::pthread_atfork(flush_writers, nullptr, [] { instance = nullptr; }));
-      curlew::check_error_number(std::atexit(flush_writers) == 0 ? 0 : ENOMEM);
+      curlew::check_error_number(::pthread_atfork(flush_before_fork, nullptr, abandon_writers));
+      curlew::check_error_number(std::atexit(flush_before_exit) == 0 ? 0 : ENOMEM);
       has_handlers = true;
     }
     auto created = std::make_unique<WriterRegistry>();
@@ -43,19 +50,25 @@ class WriterRegistry {
                                                                      : *existing;
   }
 
-  /// Also waits for the writers that other threads are closing. It precedes fork() too, because a
-  /// parent often ends with _exit().
-  static void flush_writers() {
-    WriterRegistry* const registry = find_instance();
-    // exit() unregisters the handlers of fork() before the last call of this function.
-    if (registry != nullptr && registry->process_id_ == ::getpid()) {
-      const curlew::SignalDeferral deferral;
-      const std::scoped_lock lock(registry->mutex_);
-      for (curlew::EventWriter* writer : registry->writers_) {
-        writer->prepare_exit();
-      }
-      const std::scoped_lock close_lock(registry->close_mutex_);
+  /// Also waits for the writers that other threads are closing. It delegates even outside a signal
+  /// handler, because code without unwind tables hides a signal frame.
+  static void flush_before_exit() {
+    WriterRegistry* const registry = find_own_instance();
+    if (registry == nullptr) {
+      return;
     }
+    const curlew::SignalDeferral deferral;
+    curlew::SignalSafeWait wait;
+    std::unique_lock lock(registry->mutex_, std::defer_lock);
+    if (!wait.wait_until([&lock] { return lock.try_lock(); })) {
+      return;
+    }
+    std::ranges::for_each(registry->writers_, &curlew::EventWriter::request_exit_preparation);
+    std::unique_lock close_lock(registry->close_mutex_, std::defer_lock);
+    wait.wait_until([&] {
+      return std::ranges::none_of(registry->writers_, &curlew::EventWriter::has_pending_request) &&
+             close_lock.try_lock();
+    });
   }
 
   void add_writer(curlew::EventWriter* writer) {
@@ -71,7 +84,45 @@ class WriterRegistry {
     return writer->close_files();
   }
 
+  /// The caller must not destroy `writer`.
+  int close_writer_in_signal_handler(curlew::EventWriter* writer) {
+    curlew::SignalSafeWait wait;
+    std::unique_lock lock(mutex_, std::defer_lock);
+    if (!wait.wait_until([&lock] { return lock.try_lock(); })) {
+      return ETIMEDOUT;
+    }
+    std::erase(writers_, writer);
+    const std::shared_lock close_lock(close_mutex_);
+    lock.unlock();
+    writer->request_close();
+    return wait_for_request(*writer, wait);
+  }
+
  private:
+  /// exit() unregisters the handlers of fork() before the last flush.
+  static WriterRegistry* find_own_instance() {
+    WriterRegistry* const registry = find_instance();
+    return registry != nullptr && registry->process_id_ == ::getpid() ? registry : nullptr;
+  }
+
+  /// A parent often ends with _exit(). The caller does the work, so that a slow sync does not keep
+  /// the write thread from the events of other threads.
+  static void flush_before_fork() {
+    if (WriterRegistry* const registry = find_own_instance()) {
+      const curlew::SignalDeferral deferral;
+      const std::scoped_lock lock(registry->mutex_);
+      std::ranges::for_each(registry->writers_, &curlew::EventWriter::prepare_exit);
+      const std::scoped_lock close_lock(registry->close_mutex_);
+    }
+  }
+
+  static void abandon_writers() {
+    instance = nullptr;
+    curlew::BackgroundThread::reset_count();
+    curlew::BlockingCallScope::reset_count();
+    curlew::LivenessLock::close_inherited_locks();
+  }
+
   static inline std::atomic<WriterRegistry*> instance = nullptr;
   static inline std::atomic<bool> has_handlers = false;
 
@@ -84,7 +135,7 @@ class WriterRegistry {
 
 /// Follows the exit handlers and static destructors that were registered before the first writer.
 /// 101 is the priority that runs last.
-[[gnu::destructor(101)]] void flush_after_exit_handlers() { WriterRegistry::flush_writers(); }
+[[gnu::destructor(101)]] void flush_after_exit_handlers() { WriterRegistry::flush_before_exit(); }
 
 }  // namespace
 
@@ -172,8 +223,16 @@ int curlew_flush_stamp_file(curlew_stamp_file* file) {
 }
 
 int curlew_prepare_exit(curlew_stamp_file* file) {
-  const int error_number = curlew_stamp_file::check_access(file);
-  return error_number == 0 ? file->prepare_exit() : error_number;
+  if (const int error_number = curlew_stamp_file::check_access(file); error_number != 0) {
+    return error_number;
+  }
+  if (!curlew::is_in_signal_handler()) {
+    return file->prepare_exit();
+  }
+  const curlew::SignalDeferral deferral;
+  curlew::SignalSafeWait wait;
+  file->request_exit_preparation();
+  return wait_for_request(*file, wait);
 }
 
 int curlew_close_stamp_file(curlew_stamp_file* file) {
@@ -181,6 +240,9 @@ int curlew_close_stamp_file(curlew_stamp_file* file) {
     return error_number;
   }
   const curlew::SignalDeferral deferral;
+  if (curlew::is_in_signal_handler()) {
+    return WriterRegistry::find_instance()->close_writer_in_signal_handler(file);
+  }
   const std::unique_ptr<curlew_stamp_file> owner(file);
   return WriterRegistry::find_instance()->close_writer(file);
 }

@@ -1,10 +1,12 @@
 #include "stamp_writer/event_writer.h"
 
 #include <algorithm>
+#include <cstdlib>
 #include <utility>
 
 #include "stamp_writer/errno_check.h"
 #include "stamp_writer/signal_deferral.h"
+#include "stamp_writer/signal_safe_wait.h"
 
 namespace curlew {
 namespace {
@@ -43,6 +45,14 @@ bool is_retry(const BufferedEvent& refused, const BufferedEvent& next) {
          next.value == refused.value;
 }
 
+/// The C library calls exit(0) when the last thread ends, but the writers' threads never do.
+void exit_if_application_ended() {
+  static std::atomic<bool> is_exiting = false;
+  if (BackgroundThread::has_application_ended() && !is_exiting.exchange(true)) {
+    std::exit(0);  // NOLINT(concurrency-mt-unsafe): no other thread can call it.
+  }
+}
+
 }  // namespace
 
 EventWriter::EventWriter(const char* path, const curlew_stamp_file_options& options)
@@ -60,12 +70,16 @@ EventWriter::EventWriter(const char* path, const curlew_stamp_file_options& opti
   conversion_thread_.start_thread("curlew-convert", kConversionInterval,
                                   make_task([this] { convert_dated_events(); }));
   write_thread_.start_thread("curlew-write", kAgeCheckInterval, make_task([this] {
-                               write_blocks();
-                               files_->rotate_by_age();
+                               run_action([this] {
+                                 write_blocks();
+                                 files_->rotate_by_age();
+                               });
+                               serve_requests();
                              }));
   sync_thread_.start_thread("curlew-sync", kProgressInterval, make_task([this] {
                               run_action([this] { record_progress(); });
                               record_failure();
+                              exit_if_application_ended();
                             }));
   files_.emplace(path, options, [this] { sync_thread_.wake_thread(); });
   has_files_ = true;
@@ -300,6 +314,32 @@ int EventWriter::prepare_exit() {
   flush_events();
   run_action([this] { files_->publish_finished_files(); });
   return record_failure();
+}
+
+void EventWriter::request_exit_preparation() {
+  ++request_count_;
+  write_thread_.wake_thread();
+}
+
+void EventWriter::request_close() {
+  is_close_requested_ = true;
+  request_exit_preparation();
+}
+
+void EventWriter::serve_requests() {
+  const std::uint64_t request_count = request_count_;
+  if (request_count == served_count_) {
+    return;
+  }
+  if (is_close_requested_) {
+    close_files();
+    has_files_ = false;
+    files_.reset();
+  } else {
+    prepare_exit();
+  }
+  served_count_ = request_count;
+  SignalSafeWait::wake_waiter();
 }
 
 void EventWriter::stop_threads() {

@@ -82,6 +82,13 @@ class EventWriter {
 
   int close_files();
 
+  // These four take no lock and do not allocate. A request makes the write thread call
+  // prepare_exit() or close_files(). After a requested close, the object must not be destroyed.
+  void request_exit_preparation();
+  void request_close();
+  [[nodiscard]] bool has_pending_request() const { return served_count_ != request_count_; }
+  [[nodiscard]] int get_error_number() const { return error_number_; }
+
  private:
   using Source = BufferedEvent::Source;
 
@@ -128,6 +135,7 @@ class EventWriter {
   int record_failure();
   void record_progress();
   std::int64_t read_earliest_time_ns();
+  void serve_requests();
   void stop_threads();
 
   // Only the application's thread writes these, except as noted, and for the error.
@@ -163,6 +171,10 @@ class EventWriter {
   std::atomic<std::uint64_t> written_count_ = 0;
   std::optional<FileSeries> files_;
   std::atomic<bool> has_files_ = false;
+
+  std::atomic<bool> is_close_requested_ = false;
+  std::atomic<std::uint64_t> request_count_ = 0;
+  std::atomic<std::uint64_t> served_count_ = 0;
 
   BackgroundThread conversion_thread_;
   BackgroundThread write_thread_;

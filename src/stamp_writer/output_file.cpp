@@ -7,6 +7,7 @@
 
 #include "stamp_format/file_name.h"
 #include "stamp_writer/errno_check.h"
+#include "stamp_writer/signal_safe_wait.h"
 
 namespace curlew {
 namespace {
@@ -33,6 +34,7 @@ StampOutputFile::StampOutputFile(const WriterDirectory& directory, FileNumberAll
 
 void StampOutputFile::write_bytes(const std::vector<std::byte>& bytes) {
   unwritten_bytes_.insert(unwritten_bytes_.end(), bytes.begin(), bytes.end());
+  const BlockingCallScope blocking_call;
   while (!unwritten_bytes_.empty()) {
     const ssize_t size = TEMP_FAILURE_RETRY(
         ::write(file_.descriptor.get_number(), unwritten_bytes_.data(), unwritten_bytes_.size()));
@@ -43,6 +45,7 @@ void StampOutputFile::write_bytes(const std::vector<std::byte>& bytes) {
 }
 
 void StampOutputFile::check_file() const {
+  const BlockingCallScope blocking_call;
   struct stat status {};
   check_call(::fstat(file_.descriptor.get_number(), &status) == 0);
   if ((has_link_count_ && status.st_nlink == 0) ||
@@ -55,6 +58,7 @@ void StampOutputFile::sync_file() {
   const std::scoped_lock lock(sync_mutex_);
   check_error_number(sync_error_number_);
   sync_error_number_ = catch_error_number([this] {
+    const BlockingCallScope blocking_call;
     check_call(::fsync(file_.descriptor.get_number()) == 0);
     if (!std::exchange(is_name_synced_, true)) {
       check_call(file_.number_descriptor.is_empty() ||

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "stamp_writer/errno_check.h"
+#include "stamp_writer/signal_safe_wait.h"
 #include "stamp_writer/writer_registration.h"
 
 namespace curlew {
@@ -53,6 +54,7 @@ bool RegistrationFile::register_writer() {
 void RegistrationFile::write_record(const LockedFile& file, std::uint64_t file_index) const {
   const WriterRecord record = seal_writer_record(records_.at(file_index), writer_id_, file_index);
   // A write in place, within one sector, leaves the old or the new record after a power loss.
+  const BlockingCallScope blocking_call;
   errno = EIO;  // For a short write.
   check_call(TEMP_FAILURE_RETRY(::pwrite(file.descriptor.get_number(), &record, sizeof record,
                                          static_cast<off_t>(file_index * sizeof record))) ==
@@ -94,6 +96,7 @@ void RegistrationFile::sync_records() {
   const std::shared_ptr<LockedFile> file = file_;
   const bool is_name_synced = std::exchange(is_name_synced_, true);
   lock.unlock();
+  const BlockingCallScope blocking_call;
   check_call(::fdatasync(file->descriptor.get_number()) == 0);
   if (!is_name_synced) {
     directory_.sync_names();

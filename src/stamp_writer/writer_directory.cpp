@@ -4,10 +4,12 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <cstdio>
 
 #include "stamp_format/file_name.h"
 #include "stamp_writer/errno_check.h"
+#include "stamp_writer/signal_safe_wait.h"
 #include "stamp_writer/writer_registration.h"
 
 namespace curlew {
@@ -24,7 +26,9 @@ WriterDirectory::WriterDirectory(const std::filesystem::path& writer_path)
 }
 
 OwnedDescriptor WriterDirectory::open_file(const std::string& name, int flags) const {
-  return OwnedDescriptor::open_at(get_number(), name, flags);
+  const std::filesystem::path path = name;
+  const BlockingCallScope blocking_call;
+  return OwnedDescriptor::open_at(get_number(), path, flags);
 }
 
 std::optional<struct stat> WriterDirectory::find_name(const std::string& name) const {
@@ -44,6 +48,7 @@ bool WriterDirectory::is_name_of_file(const std::string& name, const OwnedDescri
 }
 
 void WriterDirectory::rename_file(const std::string& name, const std::string& new_name) const {
+  const BlockingCallScope blocking_call;
   const int number = get_number();
   if (::renameat2(number, name.c_str(), number, new_name.c_str(), RENAME_NOREPLACE) != 0) {
     // NFS lacks the flag.
@@ -58,9 +63,31 @@ void WriterDirectory::remove_name(const std::string& name) const {
 }
 
 void WriterDirectory::sync_names() const {
+  const BlockingCallScope blocking_call;
   // Some file systems cannot sync a directory.
   check_call(!is_readable_ || ::fsync(get_number()) == 0 || errno == EINVAL);
 }
+
+/// An element of a list that only grows, and has no lock that fork() could leave held.
+struct LivenessLock::DescriptorSlot {
+  static inline std::atomic<DescriptorSlot*> head = nullptr;
+
+  std::atomic<OwnedDescriptor*> descriptor = nullptr;
+  DescriptorSlot* next = nullptr;
+
+  static DescriptorSlot* claim_slot(OwnedDescriptor& owner) {
+    for (DescriptorSlot* slot = head; slot != nullptr; slot = slot->next) {
+      if (OwnedDescriptor* expected = nullptr;
+          slot->descriptor.compare_exchange_strong(expected, &owner)) {
+        return slot;
+      }
+    }
+    auto* const slot = new DescriptorSlot{&owner, head};
+    while (!head.compare_exchange_weak(slot->next, slot)) {
+    }
+    return slot;
+  }
+};
 
 // A mapping keeps the lock's open file description alive. Unlike a descriptor, it can be excluded
 // from fork(), so a child does not keep a dead writer's lock.
@@ -70,21 +97,42 @@ LivenessLock::LivenessLock(const WriterDirectory& directory, const std::string& 
   range.l_type = F_WRLCK;
   range.l_start = kWriterLockOffset;
   range.l_len = length;
-  OwnedDescriptor descriptor = directory.open_file(name, O_RDWR | O_NOFOLLOW);
-  mapping_address_ = ::mmap(nullptr, 1, PROT_NONE, MAP_PRIVATE, descriptor.get_number(), 0);
+  descriptor_ = directory.open_file(name, O_RDWR | O_NOFOLLOW);
+  mapping_address_ = ::mmap(nullptr, 1, PROT_NONE, MAP_PRIVATE, descriptor_.get_number(), 0);
   if (mapping_address_ != MAP_FAILED) {
     ::madvise(mapping_address_, 1, MADV_DONTFORK);
-    ::fcntl(descriptor.get_number(), F_OFD_SETLK, &range);
+    ::fcntl(descriptor_.get_number(), F_OFD_SETLK, &range);
   }
-  descriptor.close_descriptor();
-  // This fails if the mapping has the lock. There is no mapping at the limit of open files, and on
-  // overlayfs it keeps only the underlying file alive, so the lock has ended with `descriptor`.
+  descriptor_.close_descriptor();
+  // On overlayfs a mapping keeps only the underlying file alive, so the lock has ended.
+  if (struct flock holder = range;
+      ::fcntl(file.get_number(), F_OFD_GETLK, &holder) == 0 && holder.l_type == F_UNLCK) {
+    descriptor_ = directory.open_file(name, O_RDWR | O_NOFOLLOW);
+    slot_ = DescriptorSlot::claim_slot(descriptor_);
+    ::fcntl(descriptor_.get_number(), F_OFD_SETLK, &range);
+  }
+  // This succeeds only at the limit of open files.
   ::fcntl(file.get_number(), F_OFD_SETLK, &range);
 }
 
 LivenessLock::~LivenessLock() {
+  if (slot_ != nullptr) {
+    // A child that is forked from here on keeps its copy of the descriptor.
+    struct flock all_bytes {};
+    all_bytes.l_type = F_UNLCK;
+    ::fcntl(descriptor_.get_number(), F_OFD_SETLK, &all_bytes);
+    slot_->descriptor = nullptr;
+  }
   if (mapping_address_ != MAP_FAILED) {
     ::munmap(mapping_address_, 1);
+  }
+}
+
+void LivenessLock::close_inherited_locks() {
+  for (DescriptorSlot* slot = DescriptorSlot::head; slot != nullptr; slot = slot->next) {
+    if (OwnedDescriptor* const descriptor = slot->descriptor.exchange(nullptr)) {
+      descriptor->close_descriptor();
+    }
   }
 }
 

@@ -52,8 +52,15 @@ class LivenessLock {
   LivenessLock& operator=(const LivenessLock&) = delete;
   ~LivenessLock();
 
+  /// For a forked child: closes its copies of the descriptors that hold locks.
+  static void close_inherited_locks();
+
  private:
+  struct DescriptorSlot;
+
   void* mapping_address_;
+  OwnedDescriptor descriptor_;  ///< Holds the lock if the mapping cannot.
+  DescriptorSlot* slot_ = nullptr;
 };
 
 }  // namespace curlew

@@ -2,9 +2,7 @@
 
 import os
 import resource
-import signal
 import subprocess
-import sys
 import time
 from pathlib import Path
 
@@ -15,37 +13,6 @@ from open_bug import expect_open_bug
 from process_exit import wait_for_exit
 from programs import build_command, run_program, start_program, wait_until
 from test_server_names import ADDRESSES, start_daemon, start_servers, write_hosts
-from test_stamp_writer import PREAMBLE
-
-# malloc_stats() writes to standard error while it holds an arena's lock. That write raises SIGPIPE.
-EXIT_IN_ALLOCATOR = """
-import signal
-libc = ctypes.CDLL(None)
-libc.signal(signal.SIGPIPE, libc.exit)
-read_descriptor, write_descriptor = os.pipe()
-os.close(read_descriptor)
-os.dup2(write_descriptor, 2)
-print("ready", flush=True)
-libc.malloc_stats()
-"""
-
-
-def test_exit_in_a_signal_handler_that_interrupts_the_allocator(tmp_path: Path) -> None:
-    control_script = PREAMBLE + "writer.close()" + EXIT_IN_ALLOCATOR
-    control = run_program(sys.executable, "-Bc", control_script, cwd=tmp_path, timeout=60)
-    assert control.returncode == signal.SIGPIPE
-    (tmp_path / "stamps").unlink()
-    with start_program(
-        sys.executable, "-Bc", PREAMBLE + EXIT_IN_ALLOCATOR, cwd=tmp_path, stdout=subprocess.PIPE
-    ) as process:
-        assert process.stdout is not None and process.stdout.readline() == "ready\n"
-        exit_code = wait_for_exit(process, timeout=5)
-    expect_open_bug(
-        exit_code,
-        is_correct=exit_code == signal.SIGPIPE,
-        has_symptom=exit_code is None,
-        journal_file="journal/bug-exit-in-handler-deadlocks-in-malloc.md",
-    )
 
 
 def test_daemon_with_closed_standard_descriptors_keeps_its_log_out_of_the_page(
@@ -132,40 +99,3 @@ def count_udp_sockets(process_id: int) -> int:
     udp_targets = {f"socket:[{row.split()[9]}]" for row in rows}
     paths = Path(f"/proc/{process_id}/fd").iterdir()
     return sum(Path(os.path.realpath(path)).name in udp_targets for path in paths)
-
-
-# The child reports the lock once the kernel has closed its killed parent's descriptors.
-KILL_AFTER_FORK = """
-import fcntl, select, signal, struct
-parent = os.pidfd_open(os.getpid())
-if os.fork():
-    os.kill(os.getpid(), signal.SIGKILL)
-select.select([parent], [], [])
-with open("stamps") as file:
-    request = struct.pack("hhqqi4x", fcntl.F_RDLCK, 0, 2**62, 1, 0)
-    is_locked = fcntl.fcntl(file, fcntl.F_OFD_GETLK, request)[0] != fcntl.F_UNLCK
-print("locked" if is_locked else "unlocked", flush=True)
-os._exit(0)
-"""
-
-
-@requires_mount_namespace
-def test_child_of_a_killed_writer_holds_no_lock_on_overlayfs(tmp_path: Path) -> None:
-    def read_lock_state(mount_options: str) -> str:
-        setup = (
-            f"mount -t tmpfs none {tmp_path}; cd {tmp_path}; mkdir lower upper work output; "
-            f'mount {mount_options} none output; cd output; exec "$@"'
-        )
-        return run_program(
-            *("/usr/bin/unshare", "--mount", "sh", "-ec", setup, "sh"),
-            *(sys.executable, "-Bc", PREAMBLE + KILL_AFTER_FORK),
-        ).stdout.strip()
-
-    assert read_lock_state("-t tmpfs") == "unlocked"
-    state = read_lock_state("-t overlay -o lowerdir=lower,upperdir=upper,workdir=work")
-    expect_open_bug(
-        state,
-        is_correct=state == "unlocked",
-        has_symptom=state == "locked",
-        journal_file="journal/bug-forked-child-keeps-lock-on-overlayfs.md",
-    )

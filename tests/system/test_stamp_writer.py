@@ -47,16 +47,24 @@ def run_script(directory: Path, script: str) -> None:
 @pytest.mark.parametrize(
     "mount_options", ["-t tmpfs", "-t overlay -o lowerdir=lower,upperdir=upper,workdir=work"]
 )
-def test_file_is_locked_while_its_writer_is_open(tmp_path: Path, mount_options: str) -> None:
+def test_file_is_locked_until_its_writer_ends(tmp_path: Path, mount_options: str) -> None:
     script = """
-import fcntl, struct
-def is_locked():
-    with open("stamps") as file:
+import fcntl, select, signal, struct
+def is_locked(name="stamps"):
+    with open(name) as file:
         request = struct.pack("hhqqi4x", fcntl.F_RDLCK, 0, 2**62, 1, 0)
         return fcntl.fcntl(file, fcntl.F_OFD_GETLK, request)[0] != fcntl.F_UNLCK
 assert is_locked()
+assert is_locked()  # The close of that other descriptor has not released it.
 writer.close()
 assert not is_locked()
+writer = curlew.StampWriter("killed")
+parent = os.pidfd_open(os.getpid())
+if os.fork():
+    os.kill(os.getpid(), signal.SIGKILL)
+select.select([parent], [], [])  # The kernel has then closed the parent's descriptors.
+print("locked" if is_locked("killed") else "unlocked", flush=True)
+os._exit(0)
 """
     # The upper directory of an overlay cannot be on an overlay, as tmp_path may be.
     setup = (
@@ -67,7 +75,7 @@ assert not is_locked()
         *("/usr/bin/unshare", "--mount", "sh", "-ec", setup, "sh"),
         *(sys.executable, "-B", "-c", PREAMBLE + script),
     )
-    assert (result.returncode, result.stderr) == (0, "")
+    assert (result.stdout, result.stderr) == ("unlocked\n", "")
 
 
 def test_killed_writer_keeps_events_that_it_never_flushed(tmp_path: Path) -> None:
