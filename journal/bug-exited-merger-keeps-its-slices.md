@@ -1,12 +1,15 @@
-# With `--to`, a late event after one merger's exit is not merged
+# With `--to`, a late event after one merger's exit was not merged
 
-**Found by** a model tester of [the exit on an old status](bug-merger-exits-on-old-status.md). Open.
+**Status:** Fixed.
+
+**Found by** a model tester of [the exit on an old status](bug-merger-exits-on-old-status.md).
 
 **How it showed.** Two mergers had the same `--to`. One was paused, and the other finished and exited. A file with four late events arrived, and 3 s later the first continued and exited with 0.
-`follow` printed none of them. The events stay in their stamp file, and the mergers' next run merges them.
+`follow` printed none of them.
 
-**Cause.** A peer that has exited at `--to` during this run counts as available, so it still owns its slices. The exit also waits for no new listing of the sources.
+**Cause.** A peer that had exited at `--to` during this run still owned its slices. The exit also relied on listings that could be seconds old.
 
-**Why it is open.** Taking over an exited peer would check all of its slices at the end of every run. An event that arrives just after the last exit would still need another run.
+**Fix.** An exited peer has no rank, so the others revise its slices. It is not taken over, which would check all of them at the end of every run. An idle merger lists each reachable host once more before it exits.
+An event after that listing needs another run, as any exit implies.
 
-**Test.** `SliceSchedulerCopyTest.MergerRevisesTheSlicesOfAPeerThatExitedDuringItsRun` expects the bug.
+**Test.** `test_late_events_after_the_exit_of_a_peer_are_merged`, and `MergerRevisesTheSlicesOfAPeerThatExitedDuringItsRun`.

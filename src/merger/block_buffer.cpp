@@ -53,7 +53,7 @@ std::string explain_absence(const ListedFile& listed, const Result<stamp_format:
                                                                       : "";
 }
 
-std::uint64_t add_saturating(std::uint64_t left, std::uint64_t right) {
+std::uint64_t add_byte_counts(std::uint64_t left, std::uint64_t right) {
   return left + std::min(right, ~left);
 }
 
@@ -118,7 +118,7 @@ BlockBuffer::CheckedBlocks BlockBuffer::check_blocks(const ListedRange& range,
 Result<> BlockBuffer::fetch_blocks(std::span<NewBlocks> blocks) {
   files_.resize(blocks.size());
   const std::uint64_t total_size = std::transform_reduce(
-      blocks.begin(), blocks.end(), std::uint64_t{0}, add_saturating, get_remaining_size);
+      blocks.begin(), blocks.end(), std::uint64_t{0}, add_byte_counts, get_remaining_size);
   if (total_size == 0) {
     return {};
   }

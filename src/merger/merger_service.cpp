@@ -71,7 +71,7 @@ class ThreadedMerger final : public MergerService {
     // On a full disk, writes fail until the retention has run, which needs the watermarks.
     const bool has_started = start_heartbeats().has_value();
     // Concurrent jobs would each open their own connection to every source.
-    CURLEW_RETURN_IF_ERROR(poll_sources());
+    CURLEW_RETURN_IF_ERROR(poll_idle_sources());
     CURLEW_RETURN_IF_ERROR(advance_time());
     CURLEW_RETURN_IF_ERROR(writer_.apply_retention());
     if (!has_started) {
@@ -79,10 +79,8 @@ class ThreadedMerger final : public MergerService {
     }
     start_timer(kRetentionInterval, [this] { return writer_.apply_retention(); });
     start_timer(kCheckpointInterval, [this] { return writer_.save_checkpoint(); });
-    start_timer(kPeerPollInterval, [this] { return poll_sources(); });
-    if (!options_.to_ns) {
-      start_scrub();
-    }
+    start_timer(kPeerPollInterval, [this] { return poll_idle_sources(); });
+    start_scrub();
     threads_.emplace_back([this] { locate_stored_slices(); });
     for (std::size_t index = 0; index < new_job_count_ + kMaxCopyJobCount + kMaxBackgroundJobCount;
          ++index) {
@@ -92,12 +90,13 @@ class ThreadedMerger final : public MergerService {
   }
 
   Result<bool> check_finished() override {
-    {
-      const std::scoped_lock lock(state_.mutex);
-      CURLEW_RETURN_IF_ERROR(state_.result);
-      if (!state_.scheduler->is_finished()) {
-        return false;
-      }
+    if (Result<bool> is_idle = check_idle(); is_idle != true) {
+      return is_idle;
+    }
+    // The last listings can be seconds old, or precede a pause of this process.
+    poll_sources(list_reachable_sources());
+    if (Result<bool> is_idle = check_idle(); is_idle != true) {
+      return is_idle;
     }
     CURLEW_RETURN_IF_ERROR(writer_.save_checkpoint());
     CURLEW_RETURN_IF_ERROR(writer_.publish_status());
@@ -271,15 +270,36 @@ class ThreadedMerger final : public MergerService {
     });
   }
 
-  Result<> poll_sources() {
-    const Duration timeout = std::max<Duration>(options_.source_timeout, kMinPollTimeout);
+  Result<bool> check_idle() {
+    const std::scoped_lock lock(state_.mutex);
+    CURLEW_RETURN_IF_ERROR(state_.result);
+    return state_.scheduler->is_finished();
+  }
+
+  std::vector<std::size_t> list_reachable_sources() {
+    std::vector<std::size_t> indexes;
+    const std::scoped_lock lock(state_.mutex);
+    for (std::size_t index = 0; index < options_.sources.size(); ++index) {
+      if (state_.scheduler->get_sources()[index].is_reachable) {
+        indexes.push_back(index);
+      }
+    }
+    return indexes;
+  }
+
+  Result<> poll_idle_sources() {
     std::unique_lock lock(state_.mutex);
     const std::vector<std::size_t> indexes = state_.scheduler->list_sources_to_poll();
     lock.unlock();
+    poll_sources(indexes);
+    return {};
+  }
+
+  void poll_sources(std::span<const std::size_t> indexes) {
+    const Duration timeout = std::max<Duration>(options_.source_timeout, kMinPollTimeout);
     observe_listings(indexes,
                      source_set_->list_sources(indexes, {}, Duration{},
                                                std::chrono::steady_clock::now() + timeout));
-    return {};
   }
 
   void observe_listings(std::span<const std::size_t> indexes,

@@ -122,8 +122,8 @@ void PeerTracker::record_heartbeat(Peer& peer, const MergerStatus& status, bool 
     peer.is_catching_up = false;
   }
   // A peer that exited before this run knows nothing of the late events since.
-  const bool has_exited = is_at_end && status.is_finished && peer.has_new_status;
-  if (is_usable && !peer.is_catching_up && (has_changed || has_exited)) {
+  peer.has_exited = is_at_end && status.is_finished && peer.has_new_status;
+  if (is_usable && !peer.is_catching_up && (has_changed || peer.has_exited)) {
     peer.heartbeat_time_ns = time_ns;
   }
   // A restart raises `next_slice` without storing a slice.
@@ -200,7 +200,8 @@ std::uint32_t PeerTracker::get_rank(std::int64_t slice) const {
     if (is_own(peer)) {
       return available_count;
     }
-    available_count += peer.is_available && slice >= peer.retained_slice ? 1 : 0;
+    available_count +=
+        peer.is_available && !peer.has_exited && slice >= peer.retained_slice ? 1 : 0;
   }
 }
 

@@ -47,7 +47,7 @@ class PeerTracker {
 
   /// Returns for how long a peer's heartbeats may be absent at the current load.
   [[nodiscard]] std::int64_t get_silence_timeout_ns() const { return silence_timeout_ns_; }
-  /// Returns the number of available mergers that precede this one for the slice.
+  /// Returns the number of running, available mergers that precede this one for the slice.
   [[nodiscard]] std::uint32_t get_rank(std::int64_t slice) const;
   /// Returns whether this merger holds the slice even while all are available.
   [[nodiscard]] bool is_preferred_holder(std::int64_t slice) const;
@@ -83,6 +83,8 @@ class PeerTracker {
     bool is_available = true;     ///< Its slices are left to it.
     bool has_heartbeat = false;   ///< One of its runs has advanced while this one watched it.
     bool has_new_status = false;  ///< Its status was written after this run's start.
+    bool has_exited =
+        false;  ///< At `--to`, during this run. It keeps its slices, but revises none.
     bool is_restarted = false;    ///< Its run has replaced one that had a heartbeat.
     bool is_catching_up = false;  ///< Its heartbeats do not count yet.
     std::int64_t max_next_slice = 0;

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "merger/base_selection.h"
+#include "merger/block_selector.h"
 #include "merger/file_update.h"
 #include "merger/layer_history.h"
 #include "merger/name_lookup.h"
@@ -192,27 +193,10 @@ class SliceUpdate {
     return stale_indexes;
   }
 
-  void find_holders() {
-    std::vector<StampFileId> listed_ids;
-    for (const Result<SourceListing>& listing : listings_) {
-      for (std::size_t index = 0; listing && index < listing->ranges.size(); ++index) {
-        listed_ids.push_back(listing->ranges[index].file.get_id());
-      }
-    }
-    std::ranges::sort(listed_ids);
-    for (const MergedSource& source : manifest_.sources) {
-      for (const MergedFile& file : source.files) {
-        if (file.end_offset != 0 && std::ranges::binary_search(listed_ids, file.id)) {
-          holders_.emplace(file.id, &source.name);
-        }
-      }
-    }
-  }
-
   void list_new_blocks() {
     listed_indexes_ = select_stale_sources();
     listings_ = io_.list_sources(listed_indexes_);
-    find_holders();
+    BlockSelector selector(manifest_, listings_, failed_inputs_.replaced_files);
     for (std::size_t position = 0; position < listings_.size(); ++position) {
       SourceOutcome& outcome = get_outcome(listed_indexes_[position]);
       outcome.was_contacted = true;
@@ -229,64 +213,14 @@ class SliceUpdate {
       }
       SourceListing& listing = *listings_[position];
       std::ranges::copy(listing.reindexed_losses, std::back_inserter(listing.losses));
-      for (auto first = listing.ranges.begin(); first != listing.ranges.end();) {
-        const auto end = std::find_if(first, listing.ranges.end(), [&](const ListedRange& range) {
-          return range.file.get_id() != first->file.get_id();
-        });
-        select_blocks(outcome, listing, {std::exchange(first, end), end});
+      outcome.error = selector.select_blocks(outcome.source_index,
+                                             sources_[outcome.source_index].name, listing);
+      if (!outcome.error.empty()) {
+        unread_indexes_.insert(outcome.source_index);
       }
     }
-  }
-
-  /// `ranges` are those of one file. It keeps the source name that it has in the slice.
-  void select_blocks(SourceOutcome& outcome, SourceListing& listing,
-                     std::span<ListedRange> ranges) {
-    const StampFileId id = ranges.front().file.get_id();
-    if (const auto [other, is_new] = listed_ends_.emplace(id, ranges.back().end_offset); !is_new) {
-      if (other->second < ranges.back().end_offset) {
-        record_unread_blocks(outcome, ranges.front().file.name + ": another source lists it too");
-      }
-      return;
-    }
-    NewBlocks blocks{.source_index = outcome.source_index,
-                     .source_name = sources_[outcome.source_index].name};
-    if (const auto holder = holders_.find(id);
-        holder != holders_.end() && find_merged_file(blocks.source_name, id) == nullptr) {
-      blocks.source_name = *holder->second;
-    }
-    const MergedFile* file = find_merged_file(blocks.source_name, id);
-    std::uint64_t begin_offset = file != nullptr ? file->end_offset : 0;
-    if (file != nullptr && has_restored_blocks(*file, ranges)) {
-      if (const auto failure = failed_inputs_.replaced_files.find(id);
-          failure != failed_inputs_.replaced_files.end()) {
-        record_unread_blocks(outcome, failure->second);
-      } else if (can_replace_file(*file, ranges, listing)) {
-        replaced_ends_.emplace(id, std::exchange(begin_offset, 0));
-      } else {
-        listing.has_gap = true;
-      }
-    }
-    for (ListedRange& range : ranges) {
-      range.begin_offset = std::max(range.begin_offset, begin_offset);
-      if (range.begin_offset < range.end_offset) {
-        blocks.ranges.push_back(std::move(range));
-      }
-    }
-    if (!blocks.ranges.empty()) {
-      blocks.losses = listing.losses;
-      blocks.listing_watermark_ns = listing.watermark_ns;
-      blocks_.push_back(std::move(blocks));
-    }
-  }
-
-  const MergedFile* find_merged_file(std::string_view source_name, const StampFileId& id) {
-    const MergedFile* file = get_source(source_name).find_file(id);
-    return file != nullptr && file->end_offset != 0 ? file : nullptr;
-  }
-
-  void record_unread_blocks(SourceOutcome& outcome, std::string error) {
-    outcome.error = std::move(error);
-    unread_indexes_.insert(outcome.source_index);
+    blocks_ = std::move(selector.blocks);
+    replaced_ends_ = std::move(selector.replaced_ends);
   }
 
   /// Returns whether each file that was merged from its start has reached its previous end.
@@ -455,9 +389,6 @@ class SliceUpdate {
   std::vector<std::size_t> listed_indexes_;
   std::vector<Result<SourceListing>> listings_;
   std::vector<NewBlocks> blocks_;
-  std::map<StampFileId, const std::string*>
-      holders_;  ///< The source name of each listed and merged file.
-  std::map<StampFileId, std::uint64_t> listed_ends_;    ///< From the first source that lists it.
   std::map<StampFileId, std::uint64_t> replaced_ends_;  ///< Of the files that are merged again.
   std::set<std::size_t> unread_indexes_;  ///< The sources that have blocks which were not merged.
   std::size_t refreshed_count_ = 0;

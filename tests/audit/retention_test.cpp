@@ -57,7 +57,7 @@ TEST_F(RetentionTest, QuietHistoryKeepsAFewBlocksAndIsAuditedFromItsFirstComplet
   for (int expiry_count = 0; expiry_count < 20; ++expiry_count) {
     expire_files(7);
   }
-  EXPECT_LT(list_files().front().size, evidence_size + evidence_size / 4);
+  EXPECT_LT(list_files().front().size, evidence_size + evidence_size / 10);
   EXPECT_EQ(std::ranges::count(list_files(), true, &HistoryFile::is_thinned), 1);
   const AuditReport report = curlew::audit_host(audited_directories, {.tolerance = 1ms}).value();
   EXPECT_TRUE(report.host.durations.is_compliant());

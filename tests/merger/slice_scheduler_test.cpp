@@ -3,7 +3,6 @@
 #include <gmock/gmock.h>
 
 #include "stream_model.h"
-#include "support/open_bug.h"
 
 namespace curlew::stream_model {
 namespace {
@@ -325,7 +324,7 @@ TEST(SliceSchedulerCopyTest, MergerRevisesTheSlicesOfAPeerThatExitedDuringItsRun
   scheduler.request_check(1);
   const SliceJob job = scheduler.start_job().value_or(SliceJob{});
   ASSERT_EQ(job.slice_index, 1);
-  EXPECT_OPEN_BUG(job.is_owner, true, false, "journal/bug-exited-merger-keeps-its-slices.md");
+  EXPECT_TRUE(job.is_owner);
 }
 
 TEST(SliceSchedulerCopyTest, SliceCountsAsQueuedWhileItRunsOrAwaitsItsRetry) {

@@ -297,7 +297,7 @@ TEST_P(SliceMergeTest, FalseTotalsAndReadFailuresKeepOtherInputs) {
   EXPECT_EQ(read_remaining_events(reader).value().size(), result.directory.totals.event_count);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, SliceMergeTest, testing::Range(0, 100));
+INSTANTIATE_TEST_SUITE_P(Seeds, SliceMergeTest, testing::Range(0, 300));
 
 class LargeSliceTest : public SliceMergeTest {};
 
