@@ -16,6 +16,7 @@
 #include <type_traits>
 
 #include "common/duration_text.h"
+#include "common/standard_descriptors.h"
 #include "common/text.h"
 
 namespace curlew {
@@ -262,6 +263,7 @@ void log_message(std::string_view message) {
 
 int run_program(const std::string& name, const std::string& description, int argc,
                 const char* const* argv, const std::function<void(Command&)>& define_program) {
+  reserve_standard_descriptors();
   ProgramState state;
   CLI::App app(description, name);
   app.set_version_flag("--version", name + " " CURLEW_VERSION);

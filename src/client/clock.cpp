@@ -137,7 +137,7 @@ class __attribute__((visibility("hidden"))) Clock::Attachments : public PageIden
     const bool is_live = mapping.writer_lock == WriterLock::kHeld && counter_key != 0 &&
                          kind != CounterKind::kExternal;
     if (counter_key != counter->get_key() && !is_live) {
-      return PageState::kOtherBoot;
+      return counter->has_boot_id() ? PageState::kOtherBoot : PageState::kUnreadable;
     }
     // A copy of a running daemon's page names that writer, but is not ordered with its answers.
     if (mapping.writer_lock == WriterLock::kAbsent && SharedMemory::load(page->writer_state) != 0 &&

@@ -1,16 +1,21 @@
 #include "client/counter_source.h"
 
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <algorithm>
 #include <atomic>
 #include <cerrno>
 #include <charconv>
 #include <chrono>
 #include <cmath>
-#include <fstream>
 #include <string>
 #include <thread>
 #include <utility>
 
+#include "client/cancellation_deferral.h"
 #include "client/clock_sample.h"
+#include "client/owned_descriptor.h"
 #include "client/time_namespace.h"
 #include "curlew/tsc.h"
 
@@ -26,9 +31,16 @@ constexpr bool kHasTsc = false;
 std::atomic<CounterSource::ExternalOpener> external_opener = nullptr;
 
 std::string read_first_word(const char* path) {
-  std::string word;
-  std::ifstream(path) >> word;
-  return word;
+  constexpr std::size_t kMaxWordSize = 64;
+  std::string word(kMaxWordSize, '\0');
+  const CancellationDeferral deferral;
+  const int descriptor = open_temporary_descriptor(path, O_RDONLY);
+  if (descriptor < 0) {
+    return {};
+  }
+  word.resize(std::max<ssize_t>(::read(descriptor, word.data(), word.size()), 0));
+  ::close(descriptor);
+  return word.substr(0, word.find('\n'));
 }
 
 /// Returns the most tightly bracketed of several simultaneous readings.
@@ -66,9 +78,11 @@ std::optional<CounterKind> detect_counter_kind() {
 CounterSource::CounterSource(CounterKind kind, const BootId& boot_id)
     : kind_(kind), boot_id_(boot_id), key_(compute_counter_key(kind, boot_id)) {}
 
-CounterSource::CounterSource(const BootId& boot_id, TickReader read_external_ticks)
+CounterSource::CounterSource(const BootId& boot_id, TickReader read_external_ticks,
+                             std::int64_t external_suspended_ns)
     : CounterSource(CounterKind::kExternal, boot_id) {
   read_external_ticks_ = std::move(read_external_ticks);
+  external_suspended_ns_ = external_suspended_ns;
 }
 
 void CounterSource::set_external_opener(ExternalOpener opener) noexcept {
@@ -83,8 +97,8 @@ std::optional<CounterSource> CounterSource::open_counter(
   }
   const bool is_readable = is_monotonic_raw(kind) ? read_namespace_offset_ns().has_value()
                                                   : kHasTsc && kind == CounterKind::kTsc;
-  const std::optional<BootId> boot_id = read_kernel_boot_id();
-  return is_readable && boot_id ? std::optional{CounterSource(kind, *boot_id)} : std::nullopt;
+  return is_readable ? std::optional{CounterSource(kind, read_kernel_boot_id().value_or(BootId{}))}
+                     : std::nullopt;
 }
 
 std::uint64_t CounterSource::read_ticks() const noexcept {

@@ -32,14 +32,14 @@ class CounterSource {
   using ExternalOpener = std::optional<CounterSource> (*)(const std::filesystem::path&);
 
   /// A 1 GHz counter of kind kExternal. `read_external_ticks` is thread-safe and does not throw.
-  CounterSource(const BootId& boot_id, TickReader read_external_ticks);
+  CounterSource(const BootId& boot_id, TickReader read_external_ticks,
+                std::int64_t external_suspended_ns = 0);
 
   /// Sets how this process opens a counter of kind kExternal. The shared library does not export
   /// it.
   static void set_external_opener(ExternalOpener opener) noexcept;
 
-  /// Returns std::nullopt if the counter or its boot identifier is unavailable. Only kExternal uses
-  /// `runtime_directory`.
+  /// Returns std::nullopt if the counter is unavailable. Only kExternal uses `runtime_directory`.
   [[nodiscard]] static std::optional<CounterSource> open_counter(
       CounterKind kind, const std::filesystem::path& runtime_directory);
 
@@ -53,6 +53,17 @@ class CounterSource {
 
   [[nodiscard]] std::uint64_t get_key() const noexcept { return key_; }
 
+  /// Without a boot identifier, as under `ProcSubset=pid`, the key is that of no page.
+  [[nodiscard]] bool has_boot_id() const noexcept {
+    return kind_ == CounterKind::kExternal || boot_id_ != BootId{};
+  }
+
+  /// Returns the time for which an emulated machine had been suspended when its counter was opened.
+  /// The kernel's clocks do not show it.
+  [[nodiscard]] std::int64_t get_external_suspended_ns() const noexcept {
+    return external_suspended_ns_;
+  }
+
   /// For the TSC, takes about 10 ms to measure the nominal frequency that the kernel uses.
   [[nodiscard]] CounterDescription measure_description() const;
 
@@ -62,6 +73,7 @@ class CounterSource {
   CounterKind kind_;
   BootId boot_id_;
   TickReader read_external_ticks_;
+  std::int64_t external_suspended_ns_ = 0;
   std::uint64_t key_;
 };
 

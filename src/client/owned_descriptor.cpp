@@ -46,6 +46,11 @@ class StandardStreamReservation {
 
 }  // namespace
 
+int open_temporary_descriptor(const char* path, int flags) noexcept {
+  const StandardStreamReservation reservation;
+  return ::open(path, flags | O_CLOEXEC);
+}
+
 /// Distinguishes the library's own descriptors with one number, whose inodes may be equal.
 struct OwnedDescriptor::NumberEntry {
   int number;

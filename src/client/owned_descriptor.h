@@ -9,6 +9,10 @@
 
 namespace curlew {
 
+/// As open(2) with O_CLOEXEC, for a descriptor that the caller closes before it returns to the
+/// application. It does not take the number of a closed standard stream.
+[[nodiscard]] int open_temporary_descriptor(const char* path, int flags) noexcept;
+
 /// Owns a descriptor that the library keeps open between calls. Its number is above 2. It becomes
 /// stale if the application closes it, and is then neither used nor closed, because the number may
 /// have been reused.

@@ -32,7 +32,8 @@ std::int64_t find_suspended_ns(std::uint64_t counter) {
 /// What the writer has accepted. It ends the page's segments before it accepts a change.
 class AcceptedState {
  public:
-  explicit AcceptedState(const PageAttachment& attachment) {
+  explicit AcceptedState(const PageAttachment& attachment)
+      : external_suspended_ns_(attachment.counter.get_external_suspended_ns()) {
     const ClockPage& page = attachment.get_page();
     if (attachment.disruption_marker && uses_vmclock(page)) {
       marker_address_ = attachment.disruption_marker.get();
@@ -47,7 +48,8 @@ class AcceptedState {
     return marker_address_ != nullptr && SharedMemory::load(*marker_address_) != marker_;
   }
   [[nodiscard]] bool has_new_suspend(std::optional<std::uint64_t> counter) const {
-    return (counter ? find_suspended_ns(*counter) : read_suspended_ns()) - kMinSuspendNs >=
+    return (counter ? find_suspended_ns(*counter) : read_suspended_ns()) + external_suspended_ns_ -
+               kMinSuspendNs >=
            suspended_ns_;
   }
 
@@ -55,6 +57,7 @@ class AcceptedState {
   const std::uint64_t* marker_address_ = nullptr;
   std::uint64_t marker_ = 0;
   std::int64_t suspended_ns_ = INT64_MAX;
+  std::int64_t external_suspended_ns_;
 };
 
 }  // namespace

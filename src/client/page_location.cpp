@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "client/cancellation_deferral.h"
+#include "client/owned_descriptor.h"
 
 namespace curlew {
 namespace {
@@ -102,7 +103,7 @@ class MountFieldParser {
 bool read_mount_field(std::uint64_t mount_id, MountField field,
                       const auto& add_character) noexcept {
   const CancellationDeferral deferral;
-  const int descriptor = ::open("/proc/self/mountinfo", O_RDONLY | O_CLOEXEC);
+  const int descriptor = open_temporary_descriptor("/proc/self/mountinfo", O_RDONLY);
   if (descriptor < 0) {
     return false;
   }

@@ -14,6 +14,8 @@
 #include <cerrno>
 #include <cstdint>
 
+#include "client/owned_descriptor.h"
+
 namespace curlew {
 namespace {
 
@@ -64,7 +66,7 @@ bool is_file_at_path(FileIdentity file, const std::filesystem::path& path) noexc
 
 ReadOnlyMapping map_read_only(const std::filesystem::path& path) {
   // O_NONBLOCK keeps a FIFO at `path` from blocking the reader.
-  const int descriptor = ::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK);
+  const int descriptor = open_temporary_descriptor(path.c_str(), O_RDONLY | O_NONBLOCK);
   if (descriptor < 0) {
     return {.error_number = errno};
   }

@@ -16,6 +16,7 @@
 #include "client/cancellation_deferral.h"
 #include "client/clock_sample.h"
 #include "client/counter_source.h"
+#include "client/owned_descriptor.h"
 
 namespace curlew {
 namespace {
@@ -70,7 +71,7 @@ int open_offset_file() {
            "/proc/", target.substr(target.rfind('/') + 1), "/timens_offsets"}) {
     end = std::ranges::copy(part, end).out;
   }
-  return ::open(path.data(), O_RDONLY | O_CLOEXEC);
+  return open_temporary_descriptor(path.data(), O_RDONLY);
 }
 
 /// Parses the lines "monotonic SECONDS NANOSECONDS" and "boottime SECONDS NANOSECONDS".

@@ -7,6 +7,8 @@
 
 #include <cerrno>
 
+#include "client/owned_descriptor.h"
+
 namespace curlew {
 namespace {
 
@@ -28,7 +30,7 @@ constexpr std::uint32_t kVmClockMagic = 0x4b4c'4356;
 }  // namespace
 
 DisruptionMarker map_disruption_marker(const std::filesystem::path& path) {
-  const int descriptor = ::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK | O_NOCTTY);
+  const int descriptor = open_temporary_descriptor(path.c_str(), O_RDONLY | O_NONBLOCK | O_NOCTTY);
   if (descriptor < 0) {
     return nullptr;
   }

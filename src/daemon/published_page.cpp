@@ -262,7 +262,7 @@ Result<PublishedPage> open_published_page(const DaemonConfig& config) {
   CURLEW_ASSIGN_OR_RETURN(const CounterKind kind, select_counter_kind(config));
   std::optional<CounterSource> counter =
       CounterSource::open_counter(kind, config.runtime_directory);
-  if (!counter) {
+  if (!counter || !counter->has_boot_id()) {
     return make_failure("the {} counter or its boot identifier is unavailable", get_name(kind));
   }
   const std::filesystem::path path = config.runtime_directory / kClockPageFileName;

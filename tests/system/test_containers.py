@@ -5,6 +5,7 @@ import json
 import os
 import shlex
 import signal
+import subprocess
 import sys
 import time
 import uuid
@@ -190,3 +191,20 @@ def test_reader_with_a_private_boot_id_gets_time_but_refuses_an_earlier_boot(
             check_reader(host, make_boot_prefix(tmp_path))
         assert run_program(*query).stdout == "unsynchronized\n"
         assert run_program(*daemon_prefix, *query).returncode == 0
+
+
+@requires_mount_namespace
+def test_reader_without_proc_sys_gets_time(tmp_path: Path) -> None:
+    def run_with_proc_subset(*command: str) -> subprocess.CompletedProcess[str]:
+        script = 'mount -t proc -o subset=pid proc /proc && exec "$@"'
+        unshare = ("/usr/bin/unshare", "--mount", "--pid", "--fork")
+        return run_program(*unshare, "sh", "-c", script, "sh", *command)
+
+    if (probe := run_with_proc_subset("test", "!", "-e", "/proc/sys")).returncode != 0:
+        pytest.skip(f"/proc cannot be mounted with subset=pid: {probe.stderr}")
+    with start_local_servers(1) as addresses:
+        host = Host(tmp_path, addresses)
+        with host.start_daemon():
+            host.wait_for_sync()
+            command = build_command("curlewctl", "--runtime-dir", host.runtime_directory, "now")
+            wait_until(lambda: run_with_proc_subset(*command).returncode == 0, "the reader's time")

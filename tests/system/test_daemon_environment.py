@@ -189,3 +189,29 @@ def test_blocked_log_and_trace_stop_neither_time_nor_shutdown(tmp_path: Path) ->
             host.wait_for_quorum()
             daemon.terminate()
             assert daemon.wait(60) == 0
+
+
+@pytest.mark.parametrize("redirections", [">&- 2>&-", "<&- 2>&-", "<&- >&- 2>&-"])
+def test_closed_standard_descriptors_name_no_file_of_the_daemon(
+    tmp_path: Path, redirections: str
+) -> None:
+    with start_local_servers(1) as addresses:
+        host = Host(tmp_path, addresses)
+        script = f'exec "$@" {redirections}'
+        host.program = ["/bin/sh", "-c", script, "sh", *build_command("curlewd")]
+        with host.start_daemon() as daemon:
+            wait_until((host.runtime_directory / "clock").exists, "the clock page")
+            assert os.readlink(f"/proc/{daemon.pid}/fd/2") == "/"
+            host.wait_for_sync()
+            host.read_checked_time()
+
+
+def test_closed_standard_descriptors_name_no_file_of_another_program(tmp_path: Path) -> None:
+    """The program blocks on its configuration, which it has opened."""
+    os.mkfifo(tmp_path / "config")
+    command = build_command("curlewctl", "check-config", tmp_path / "config")
+    with (
+        start_program("/bin/sh", "-c", 'exec "$@" <&- >&- 2>&-', "sh", *command) as process,
+        (tmp_path / "config").open("w"),
+    ):
+        assert [os.readlink(f"/proc/{process.pid}/fd/{number}") for number in range(3)] == ["/"] * 3

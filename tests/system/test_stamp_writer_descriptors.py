@@ -4,7 +4,7 @@ import sys
 from pathlib import Path
 
 import pytest
-from programs import run_program
+from programs import SOURCE_DIRECTORY, run_program
 from test_stamp_writer import EXPECT_CLOSE_ERROR, PREAMBLE, merge_event_ids, run_script
 
 
@@ -110,6 +110,18 @@ writer.close()
 """
     run_script(tmp_path, script)
     assert merge_event_ids(tmp_path / "feed") == ([2], True)
+
+
+def test_clock_opens_no_file_as_a_closed_standard_stream(tmp_path: Path) -> None:
+    fixture_path = SOURCE_DIRECTORY / "tests/client/fixtures/clock-page-v1.bin"
+    (tmp_path / "clock").write_bytes(fixture_path.read_bytes())
+    script = PREAMBLE + "os.closerange(0, 3); os.chdir('.'); curlew.Clock('.').now()"
+    tracer = ("/usr/bin/strace", "-o", "trace", "--trace=openat,chdir")
+    assert run_program(*tracer, sys.executable, "-Bc", script, cwd=tmp_path).returncode == 0
+    calls = (tmp_path / "trace").read_text().partition('chdir(".")')[2].splitlines()
+    calls = [call for call in calls if "/clock" in call or '"/proc/' in call]
+    assert any("/clock" in call for call in calls)
+    assert not [call for call in calls if call.endswith(("= 0", "= 1", "= 2"))]
 
 
 def test_stale_converter_does_not_close_the_timer_of_any_later_one(tmp_path: Path) -> None:
