@@ -46,7 +46,7 @@ It used a second mock server, written from the protocol alone, and a mock of ptp
 | The unit gave every host `CAP_NET_BIND_SERVICE`. | A host with a PTP server adds it in a drop-in. |
 | The manual recommended linuxptp 4's read-only socket. By its source (`clock_manage`), that refuses `PORT_PROPERTIES_NP`. | The manual uses the ordinary socket. |
 
-A grant that ends before the next poll gives no exchange, because only polls renew grants. That takes a server that shortens grants, and a long poll interval; it is a stated limit.
+A grant that ended before the next poll [gave no exchange](bug-short-ptp-grant-gives-no-exchange.md), until Announce messages renewed grants too.
 
 ## Results
 

@@ -81,6 +81,7 @@ void Daemon::handle_events() {
   if (steady_clock::now() >= next_status_time_) {
     check_counter_kind();
     const bool has_quorum = status_.host.vote_count > status_.host.tolerated_liar_count;
+    links_.review_sources(*host_, steady_clock::now());
     needs_address_update_ |= links_.refresh_lookups(
         steady_clock::now(), has_quorum ? kLookupInterval : kUrgentLookupInterval);
     publish_status();

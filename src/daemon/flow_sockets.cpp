@@ -1,6 +1,9 @@
 #include "daemon/flow_sockets.h"
 
+#include <sys/resource.h>
+
 #include <algorithm>
+#include <utility>
 
 namespace curlew {
 namespace {
@@ -33,6 +36,14 @@ void FlowSockets::expire_sockets() {
   for (Flow& flow : flows_) {
     flow.is_expired = true;
   }
+}
+
+bool FlowSockets::can_free_descriptor() const {
+  rlimit limit{};
+  return ::getrlimit(RLIMIT_NOFILE, &limit) == 0 &&
+         std::ranges::any_of(flows_, [&limit](const Flow& flow) {
+           return std::cmp_less(flow.descriptor, limit.rlim_cur);
+         });
 }
 
 Duration FlowSockets::append_poll_entries(SteadyTime now, std::vector<pollfd>& entries) {

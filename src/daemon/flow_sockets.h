@@ -25,6 +25,9 @@ class FlowSockets {
   /// Makes the next request of each flow open a new socket.
   void expire_sockets();
   void close_sockets() { flows_.clear(); }
+  [[nodiscard]] bool is_empty() const { return flows_.empty(); }
+  /// Returns whether closing the sockets frees a descriptor number below RLIMIT_NOFILE.
+  [[nodiscard]] bool can_free_descriptor() const;
 
   /// Appends an entry for each socket on which a reply may arrive. Unsolicited packets stay queued
   /// on the others, and cost nothing. A socket with a read delay gets the complement of its

@@ -1,6 +1,7 @@
 #include "daemon/server_link.h"
 
 #include <algorithm>
+#include <cerrno>
 
 #include "ntp/timing_loop.h"
 
@@ -33,13 +34,42 @@ void ServerLink::set_address(const std::string& address, std::size_t address_cou
   const Result<SocketAddress> parsed =
       is_device_address(address) ? SocketAddress{} : parse_socket_address(address, 0);
   if (const auto resolved = parsed ? std::optional{*parsed} : std::nullopt; resolved != address_) {
+    switch_sockets(resolved);
     address_ = resolved;
     address_text_ = resolved ? address : "";
-    sockets_.close_sockets();
+    first_unusable_time_.reset();
     nts_client_ = nts_settings_ && resolved
                       ? environment_.nts_clients->get_client(*nts_settings_, *resolved)
                       : nullptr;
   }
+}
+
+void ServerLink::switch_sockets(const std::optional<SocketAddress>& next_address) {
+  if (address_ && !sockets_.is_empty()) {
+    previous_sockets_ = {*address_, nts_destination_, std::exchange(sockets_, {})};
+  }
+  if (!next_address) {
+    previous_sockets_.reset();
+  } else if (previous_sockets_ && previous_sockets_->address == *next_address) {
+    nts_destination_ = previous_sockets_->nts_destination;
+    sockets_ = std::move(previous_sockets_->sockets);
+    previous_sockets_.reset();
+  }
+}
+
+void ServerLink::review_source(bool is_usable, SteadyTime now) {
+  if (is_usable) {
+    first_unusable_time_.reset();
+  } else if (first_unusable_time_ && now - *first_unusable_time_ >= kUnusableSourceTimeout) {
+    first_unusable_time_.reset();
+    fail_address();
+  }
+}
+
+void ServerLink::fail_address() {
+  has_address_failed_ = true;
+  unroutable_count_ = 0;
+  lookup_.start_lookup();
 }
 
 void ServerLink::set_unpolled_redirect(const std::string& target) {
@@ -71,14 +101,12 @@ void ServerLink::send_request(FlowId flow_id, ByteView request, SteadyTime now) 
   if (silence_detector_.record_request(now)) {
     // A NAT may have stale state for the old ports, and their source address may be gone.
     sockets_.expire_sockets();
-    has_address_failed_ = true;
-    unroutable_count_ = 0;
-    lookup_.start_lookup();
+    fail_address();
   }
   const std::optional<SocketAddress> destination = prepare_request(now);
   if (!destination) {
     // Without a route, key establishment fails too, and would be retried until the next timeout.
-    if (address_ && !environment_.open_transport(*address_, options_)) {
+    if (address_ && !open_transport(*address_)) {
       std::ignore = record_unroutable_address();
     }
     return;
@@ -116,9 +144,12 @@ std::optional<ReceivedReply> ServerLink::receive_reply(int descriptor) {
         "receive its replies; set source_address to another address of this host"));
     return std::nullopt;
   }
-  // The negotiation takes seconds, and an unlocked source gives no exchange at any address.
+  // The negotiation takes seconds, so review_source() judges an address that sends anything.
   if (reply && options_.kind != SourceKind::kNtp) {
     record_exchange();
+  }
+  if (reply && options_.kind == SourceKind::kPtp && !first_unusable_time_) {
+    first_unusable_time_ = std::chrono::steady_clock::now();
   }
   if (reply && reply->counter_send) {
     hardware_timestamps_.record_reply(reply->has_hardware_send, reply->has_hardware_receive);
@@ -174,8 +205,18 @@ std::optional<SocketAddress> ServerLink::prepare_request(SteadyTime now) {
 
 Result<std::unique_ptr<ClientTransport>> ServerLink::open_transport(
     const SocketAddress& destination) {
-  CURLEW_ASSIGN_OR_RETURN(std::unique_ptr<ClientTransport> transport,
-                          environment_.open_transport(destination, options_));
+  errno = 0;
+  Result<std::unique_ptr<ClientTransport>> result =
+      environment_.open_transport(destination, options_);
+  const int error_number = result ? 0 : errno;
+  if (previous_sockets_ && error_number == EMFILE &&
+      previous_sockets_->sockets.can_free_descriptor()) {
+    previous_sockets_.reset();
+    result = environment_.open_transport(destination, options_);
+  } else if (result) {
+    previous_sockets_.reset();
+  }
+  CURLEW_ASSIGN_OR_RETURN(std::unique_ptr<ClientTransport> transport, std::move(result));
   // Every machine has the loopback addresses, so they do not identify this host's chronyd.
   const SocketAddress source = transport->get_source_address();
   own_reference_id_ = options_.kind != SourceKind::kNtp || source.is_loopback()

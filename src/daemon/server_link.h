@@ -32,6 +32,9 @@ struct LinkEnvironment {
 /// Only the destructor blocks, for a running lookup or read of a hardware clock.
 class ServerLink {
  public:
+  /// Longer than the negotiation with a PTP server, and than a short loss of its lock.
+  static constexpr Duration kUnusableSourceTimeout = std::chrono::seconds{15};
+
   /// Starts the first lookup. `environment` must outlive the link.
   ServerLink(const ServerConfig& config, const TransportOptions& options,
              LinkEnvironment& environment);
@@ -53,6 +56,9 @@ class ServerLink {
   /// `address` is numeric, and one of `address_count` that the host knows for the server. It may be
   /// from an earlier link or process. While it is empty, requests are dropped.
   void set_address(const std::string& address, std::size_t address_count = 1);
+  /// Call it every few seconds. A PTP server that keeps sending messages without a usable time
+  /// counts as silent after kUnusableSourceTimeout.
+  void review_source(bool is_usable, SteadyTime now);
   /// `target` is the redirect of a server that is not polled, or empty.
   void set_unpolled_redirect(const std::string& target);
   /// Call it every few seconds. Asks the key server whether that redirect still holds.
@@ -77,6 +83,15 @@ class ServerLink {
   [[nodiscard]] LinkStatus get_status() const;
 
  private:
+  struct PreviousSockets {
+    SocketAddress address;
+    SocketAddress nts_destination;
+    FlowSockets sockets;
+  };
+
+  void switch_sockets(const std::optional<SocketAddress>& next_address);
+  /// Resolves the name again, and asks for the next address.
+  void fail_address();
   /// Asks for the next address, and returns false if all have been tried since the last timeout.
   [[nodiscard]] bool record_unroutable_address();
   /// Returns the destination of the next request, or std::nullopt if it must be dropped.
@@ -94,6 +109,11 @@ class ServerLink {
   /// The peer of the sockets, which the key server selects.
   SocketAddress nts_destination_;
   FlowSockets sockets_;
+  /// They stay open, and unread, until another address has a socket. If none can get one, the host
+  /// returns to their address.
+  std::optional<PreviousSockets> previous_sockets_;
+  /// The first message from a PTP server since review_source() last found it usable.
+  std::optional<SteadyTime> first_unusable_time_;
   std::uint32_t own_reference_id_ = 0;
   HardwareTimestampUse hardware_timestamps_;
   SilenceDetector silence_detector_;

@@ -1,7 +1,7 @@
 #include "daemon/server_links.h"
 
 #include <algorithm>
-#include <functional>
+#include <iterator>
 #include <ranges>
 
 namespace curlew {
@@ -18,6 +18,13 @@ std::string make_link_key(const DaemonConfig& config, const ServerConfig& server
                      paths.error_bound_file.native());
 }
 
+/// Returns the addresses by which the assignment of votes recognizes the machines of `lookup`.
+Addresses list_machine_addresses(const LookupResult& lookup) {
+  Addresses addresses = replace_ptp_ports(lookup.addresses);
+  std::ranges::copy(lookup.redirect_addresses, std::back_inserter(addresses));
+  return addresses;
+}
+
 /// Returns the lookup of the server at `index`. A periodic one keeps an address that answers, or a
 /// name with rotating answers would lose its path every minute. It does not if another entry has
 /// that address or a new one, because the result would then join the two entries' machines.
@@ -29,10 +36,13 @@ LookupResult select_lookup(const ServerLookup& lookup, const Host& host, std::si
   if (result.addresses.empty() && !result.is_redirect_pending) {
     result.addresses = server.lookup.addresses;
   }
+  Addresses own_addresses = list_machine_addresses(result);
+  std::ranges::copy(replace_ptp_ports({server.address, server.get_destination()}),
+                    std::back_inserter(own_addresses));
   const auto is_other_user = [&](const ServerIdentity& other) {
-    const auto has_address = std::bind_front(&LookupResult::has_address, &other.lookup);
     return other.configured_address != server.configured_address &&
-           (has_address(server.address) || std::ranges::any_of(result.addresses, has_address));
+           std::ranges::find_first_of(own_addresses, list_machine_addresses(other.lookup)) !=
+               own_addresses.end();
   };
   if (lookup.is_refreshed() && !result.addresses.empty() && !server.path_address.empty() &&
       server.path_address == server.address && !result.has_address(server.address) &&
@@ -52,6 +62,12 @@ void ServerLinks::start_lookups(const DaemonConfig& config) {
       link =
           std::make_unique<ServerLink>(server, config.make_transport_options(server), environment_);
     }
+  }
+}
+
+void ServerLinks::review_sources(const Host& host, SteadyTime now) {
+  for (std::size_t index = 0; index < size(); ++index) {
+    active_links_[index]->review_source(!host.is_server_refusing(index), now);
   }
 }
 

@@ -17,6 +17,8 @@ class ServerLinks {
 
   /// Starts a lookup for each server of `config`, and leaves the links in use unchanged.
   void start_lookups(const DaemonConfig& config);
+  /// Call it before refresh_lookups(). See ServerLink::review_source().
+  void review_sources(const Host& host, SteadyTime now);
   /// Call it every few seconds. Resolves the names of all servers again, polled or not. Returns
   /// whether synchronize_addresses() is due.
   [[nodiscard]] bool refresh_lookups(SteadyTime now, Duration interval);

@@ -231,7 +231,10 @@ const HostProgress& Host::get_progress() const { return state_->progress; }
 const CounterScale& Host::get_counter_scale() const { return state_->timekeeper.get_scale(); }
 
 bool Host::is_server_refusing(std::size_t server_index) const {
-  return state_->servers.get_server(server_index).backoff.is_refused();
+  const ServerState& server = state_->servers.get_server(server_index);
+  return server.backoff.is_refused() ||
+         (server.ptp_source &&
+          !server.ptp_source->describe_problem(state_->timekeeper.get_counter_time()).empty());
 }
 
 const PollScheduler& Host::get_poll_scheduler() const { return state_->poll_scheduler; }

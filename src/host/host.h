@@ -113,7 +113,8 @@ class Host {
   /// By server index. Requests must go to `address`, which the calls above and reconfigure()
   /// may change for any server.
   [[nodiscard]] const std::vector<ServerIdentity>& get_server_identities() const;
-  /// Returns whether the server has denied access, or keeps sending RATE codes.
+  /// Returns whether the server has denied access or keeps sending RATE codes, or is a PTP source
+  /// that offers no usable time.
   [[nodiscard]] bool is_server_refusing(std::size_t server_index) const;
 
   /// Applies `settings`, except the counter identity and the system time, while the page keeps

@@ -52,13 +52,20 @@ PtpActions UnicastClient::start_poll(std::uint64_t counter_send, CounterTime now
         encode_request({.type = PtpMessageType::kDelayRequest,
                         .sequence_id = static_cast<std::uint16_t>(request_count_)}));
   }
+  request_grants(
+      {is_missing(kAnnounceGrant, now), is_missing(kSyncGrant, now), is_delay_response_missing},
+      now, actions);
+  return actions;
+}
+
+void UnicastClient::request_grants(const std::array<bool, kGrantCount>& are_messages_missing,
+                                   CounterTime now, PtpActions& actions) {
   for (const GrantIndex index : {kAnnounceGrant, kSyncGrant, kDelayGrant}) {
-    if (const std::optional<UnicastTlv> request = grants_[index].make_request(
-            now, index == kDelayGrant ? is_delay_response_missing : is_missing(index, now))) {
+    if (const std::optional<UnicastTlv> request =
+            grants_[index].make_request(now, are_messages_missing[index])) {
       actions.messages.push_back(encode_signaling(*request));
     }
   }
-  return actions;
 }
 
 void UnicastClient::discard_requests() {
@@ -66,6 +73,7 @@ void UnicastClient::discard_requests() {
   arrival_times_ = {};
   requests_.clear();
   syncs_.clear();
+  first_unpaired_sync_.reset();
   grandmaster_.reset();
   pending_exchanges_.clear();
   min_lock_time_ = second_series_end_ = CounterTime::min();
@@ -85,7 +93,15 @@ std::string UnicastClient::describe_problem(CounterTime now) const {
       return std::string("it has sent no recent ") + kNames[index] + " message";
     }
   }
-  return grandmaster_ ? describe_unusable_time(*grandmaster_, settings_.max_clock_class) : "";
+  if (std::string problem =
+          grandmaster_ ? describe_unusable_time(*grandmaster_, settings_.max_clock_class) : "";
+      !problem.empty()) {
+    return problem;
+  }
+  return first_unpaired_sync_ &&
+                 now - *first_unpaired_sync_ > grants_[kSyncGrant].get_receipt_timeout()
+             ? "it has sent no recent Follow_Up message for its two-step Sync messages"
+             : "";
 }
 
 bool UnicastClient::allows_fast_polls() const {
@@ -119,6 +135,8 @@ ReplyStatus UnicastClient::handle_message(const PtpMessage& message, const Arriv
     return handle_signaling(message, arrival.now, actions);
   }
   if (message.type == kAnnounce) {
+    // A server can grant less time than lies between two polls.
+    request_grants({}, arrival.now, actions);
     return handle_announce(message, arrival, actions);
   }
   if (message.type != kSync && message.type != kFollowUp && message.type != kDelayResponse) {
@@ -261,6 +279,11 @@ ReplyStatus UnicastClient::handle_sync(const PtpMessage& message, const Arrival&
   if (!is_sync || !message.is_two_step) {
     sync.server_transmit = message.timestamp;
     sync.timestamp_counter = arrival.counter_receive;
+  }
+  if (sync.counter_receive && sync.server_transmit) {
+    first_unpaired_sync_.reset();
+  } else if (is_sync && !first_unpaired_sync_) {
+    first_unpaired_sync_ = arrival.now;
   }
   return ReplyStatus::kDeferred;
 }

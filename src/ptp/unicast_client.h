@@ -80,6 +80,9 @@ class UnicastClient final : public PtpSource {
   [[nodiscard]] bool is_missing(GrantIndex index, CounterTime now) const;
   [[nodiscard]] Bytes encode_signaling(const UnicastTlv& tlv);
   void reset_grants();
+  /// Appends the requests and renewals that are due.
+  void request_grants(const std::array<bool, kGrantCount>& are_messages_missing, CounterTime now,
+                      PtpActions& actions);
 
   std::vector<UnicastGrant> grants_;
   /// Of the last message of each granted type.
@@ -87,6 +90,8 @@ class UnicastClient final : public PtpSource {
   /// Both have the latest element last.
   std::deque<DelayRequest> requests_;
   std::deque<SyncRecord> syncs_;
+  /// The arrival of the first Sync since the last one whose timestamp is known.
+  std::optional<CounterTime> first_unpaired_sync_;
   /// No request up to this index joins a further exchange.
   std::uint64_t completed_index_ = 0;
   /// Until this request, the host may be sending copies, so transmit timestamps are ignored.

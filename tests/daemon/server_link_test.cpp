@@ -1,7 +1,9 @@
 #include "daemon/server_link.h"
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
 
+#include <cerrno>
 #include <future>
 #include <set>
 
@@ -181,6 +183,60 @@ TEST_F(ServerLinkTest, NewFlowWithoutAFreeDescriptorUsesTheLatestSocket) {
   const SocketAddress source = find_source(0);
   can_open_socket = false;
   EXPECT_EQ(find_source(1), source);
+}
+
+TEST_F(ServerLinkTest, FailoverWithoutASocketReturnsToTheOpenOne) {
+  start_link();
+  const SocketAddress source = find_source(0);
+  can_open_socket = false;
+  link->set_address(second_address.to_string(), 2);
+  send_requests(1);
+  EXPECT_TRUE(get_poll_entries().empty());
+  EXPECT_TRUE(link->take_address_failure());
+  link->set_address(first_address.to_string(), 2);
+  link->send_request(0, Bytes(48), now);
+  ASSERT_EQ(get_poll_entries().size(), 1U);
+  EXPECT_EQ(wait_for_datagram(first_server, batch).sender, source);
+}
+
+TEST_F(ServerLinkTest, FailoverAtTheDescriptorLimitReusesThePreviousDescriptor) {
+  start_link();
+  send_requests(1);
+  const int descriptor = get_poll_entries().at(0).fd;
+  environment.open_transport = [&](const SocketAddress& address, const TransportOptions& options) {
+    const bool is_free = ::fcntl(descriptor, F_GETFD) < 0;
+    auto result = is_free ? open_kernel_transport(address, {read_steady_counter}, options)
+                          : make_failure("too many open files");
+    errno = EMFILE;
+    return result;
+  };
+  link->set_address(second_address.to_string(), 2);
+  send_requests(1);
+  EXPECT_EQ(get_poll_entries().size(), 1U);
+  EXPECT_FALSE(link->take_address_failure());
+}
+
+TEST_F(ServerLinkTest, PtpServerThatSendsNoUsableTimeFailsOver) {
+  environment.open_transport = [](const SocketAddress& address, const TransportOptions&) {
+    return open_kernel_transport(address, {read_steady_counter});
+  };
+  start_link({.kind = SourceKind::kPtp});
+  for (const bool is_usable : {true, false}) {
+    const SocketAddress source = find_source(0);
+    const int descriptor = get_poll_entries().at(0).fd;
+    const SteadyTime start_time = std::chrono::steady_clock::now();
+    ASSERT_TRUE(first_server.send_datagram(Bytes(48), source));
+    while (!link->receive_reply(descriptor)) {
+      wait_until_readable(descriptor);
+    }
+    link->review_source(false, start_time + ServerLink::kUnusableSourceTimeout - 1s);
+    EXPECT_FALSE(link->take_address_failure());
+    link->review_source(is_usable,
+                        std::chrono::steady_clock::now() + ServerLink::kUnusableSourceTimeout);
+    finish_lookup();
+    EXPECT_EQ(link->take_address_failure(), !is_usable);
+    EXPECT_EQ(lookup_count, is_usable ? 1 : 2);
+  }
 }
 
 TEST_F(ServerLinkTest, RequestsLeaveFromTheSourceAddress) {

@@ -99,13 +99,13 @@ TEST_F(PtpServerTest, RetriesARefusalSlowlyAndACancellationAtOnce) {
   EXPECT_GE(count_exchanges(peer, 3s), 1);
 }
 
-TEST_F(PtpServerTest, GrantThatEndsBetweenTwoPollsGivesNoExchange) {
+TEST_F(PtpServerTest, GrantThatIsShorterThanThePollIntervalGivesExchanges) {
   PtpPeer& peer = use_only_peer();
   peer.server.state.max_grant_duration_s = 10;
   settings.poll_interval = 16s;
   start_host();
   run_for(10min);
-  EXPECT_EQ(count_exchanges(peer, 2min), 0);
+  EXPECT_GE(count_exchanges(peer, 2min), 6);
   settings.poll_interval = 4s;
   host->reconfigure(settings, read_counter());
   EXPECT_GE(count_exchanges(peer, 2min), 20);

@@ -218,6 +218,17 @@ TEST_F(UnicastClientTest, LateCopiesNeitherConfirmNorRestoreTheLock) {
   EXPECT_TRUE(receive_announce(61'281, 6).measurements.empty());
 }
 
+TEST_F(UnicastClientTest, ProblemNamesMissingFollowUpsUntilOneArrives) {
+  for (std::uint16_t id = 1; id <= 5; ++id) {
+    counter += 1'000'000'000;
+    std::ignore = receive_announce(++announce_id, 6);
+    std::ignore = receive_message({.is_two_step = true, .sequence_id = id});
+    EXPECT_EQ(client.describe_problem(get_now()).find("Follow_Up") != std::string::npos, id == 5);
+  }
+  std::ignore = receive_message({.type = kFollowUp, .sequence_id = 5, .timestamp = kTai});
+  EXPECT_EQ(client.describe_problem(get_now()), "");
+}
+
 TEST_F(UnicastClientTest, LockExpiresWithoutAnnounces) {
   counter += 3'600'000'000;
   start_request();

@@ -1,6 +1,7 @@
 """Names that change, fail or have many addresses give no machine a second vote."""
 
 import contextlib
+import resource
 import signal
 import subprocess
 from collections.abc import Iterator
@@ -96,6 +97,23 @@ def test_name_leaves_a_dead_address(tmp_path: Path) -> None:
             wait_for_exchanges(host)
             assert get_source_values(host, "address") != learned
             host.read_checked_time()
+
+
+def test_polls_resume_after_a_failover_without_free_descriptors(tmp_path: Path) -> None:
+    write_hosts(tmp_path, {"time.invalid": ADDRESSES})
+    with start_servers() as servers:
+        host = Host(tmp_path, [f"time.invalid:{servers[0].port}"], 'poll_interval = "250ms"')
+        with start_daemon(host) as daemon:
+            host.wait_for_rate()
+            limits = resource.prlimit(daemon.pid, resource.RLIMIT_NOFILE)
+            resource.prlimit(daemon.pid, resource.RLIMIT_NOFILE, (3, limits[1]))
+            for server in servers:
+                server.is_silent = True
+            # Each failover starts a lookup, which cannot open /etc/hosts.
+            wait_until(lambda: "time.invalid" in str(get_source_values(host, "error")), "a lookup")
+            for server in servers:
+                server.is_silent = False
+            wait_for_exchanges(host)
 
 
 def test_known_addresses_are_polled_during_a_resolver_outage(tmp_path: Path) -> None:

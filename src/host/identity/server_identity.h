@@ -29,6 +29,18 @@ using Addresses = std::vector<std::string>;
   return address.starts_with('/');
 }
 
+/// The standard ports of PTP and NTP at one IP address are one machine, so the latter stands for
+/// both.
+[[nodiscard]] inline Addresses replace_ptp_ports(Addresses addresses) {
+  constexpr std::string_view kPtpPortSuffix = ":319";
+  for (std::string& address : addresses) {
+    if (address.ends_with(kPtpPortSuffix)) {
+      address.replace(address.size() - kPtpPortSuffix.size(), kPtpPortSuffix.size(), ":123");
+    }
+  }
+  return addresses;
+}
+
 /// Where a server's packets can go.
 struct LookupResult {
   /// Of the configured name, in order of preference; empty until it has resolved.

@@ -51,18 +51,6 @@ Addresses append_destinations(Addresses addresses, const ServerIdentity& server,
   return addresses;
 }
 
-/// The standard ports of PTP and NTP at one IP address are one machine, so the latter stands for
-/// both.
-Addresses replace_ptp_ports(Addresses addresses) {
-  constexpr std::string_view kPtpPortSuffix = ":319";
-  for (std::string& address : addresses) {
-    if (address.ends_with(kPtpPortSuffix)) {
-      address.replace(address.size() - kPtpPortSuffix.size(), kPtpPortSuffix.size(), ":123");
-    }
-  }
-  return addresses;
-}
-
 Addresses get_direct_addresses(const ServerIdentity& server) {
   return replace_ptp_ports(append_destinations(server.lookup.addresses, server, false));
 }
