@@ -53,6 +53,7 @@ def report_workload(injector: FaultInjector, required_pairs: list[Pair]) -> list
         "route_compensated": record.appends["route_compensated"].sum(),
         "revisions": sum(revision["replaces_earlier"] for revision in revisions),
         "deleted files": injector.deletion_count,
+        "removed copies": len(record.removals),
         "mergers": len(injector.fleet.mergers),
     }
     pair_counts = count_pairs(injector.periods)

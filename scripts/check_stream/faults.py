@@ -130,6 +130,7 @@ class FaultInjector:
     def replace_disk(self, node: str, restores_backup: bool) -> None:
         fleet = self.fleet
         directory = fleet.get_disk_path(node)
+        fleet.record_manifests()
         with self.deletion_lock, fleet.disk_lock:
             if node in HOST_RATES:
                 lost_directory = fleet.directory / "lost" / str(self.fleet.lost_disk_count) / node

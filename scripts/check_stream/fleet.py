@@ -41,6 +41,12 @@ RATE_LEARNING_DURATION_S = 45
 MAX_MEMORY_MIB = 64
 
 
+def read_file(path: Path) -> bytes:
+    with contextlib.suppress(FileNotFoundError):
+        return path.read_bytes()
+    return b""
+
+
 class Fleet(contextlib.ExitStack):
     """A process is named NODE.ROLE, such as host0.publisher or merger1.nginx."""
 
@@ -252,28 +258,45 @@ class Fleet(contextlib.ExitStack):
                 indexes = {int(path.stem) for path in paths}
                 indexes |= {index for name, index in self.manifest_bytes if name == disk_name}
                 for index in indexes:
-                    path = self.directory / merger / f"slices/{index // 1000}/{index}.manifest"
-                    self.record_manifest((disk_name, index), path)
+                    self.record_manifest(merger, index)
 
-    def record_manifest(self, key: tuple[str, int], path: Path) -> None:
-        def read_file(file_path: Path) -> bytes:
-            with contextlib.suppress(FileNotFoundError):
-                return file_path.read_bytes()
-            return b""
-
-        if (encoded := read_file(path)) == self.manifest_bytes.get(key):
+    def record_manifest(self, merger: str, index: int) -> None:
+        key = (self.disk_names[merger], index)
+        path = self.get_manifest_path(merger, index)
+        if (encoded := read_file(path)) == self.manifest_bytes.get(key, b""):
             return
-        manifest = record.decode_manifest(encoded) if encoded else None
-        if manifest:
-            layers = [*manifest.lower_layers, manifest[:3]]
-            contents = [read_file(path.with_suffix(f".{layer[0]:016x}.slice")) for layer in layers]
-            if read_file(path) != encoded:
-                return
-            expected = [layer[1:] for layer in layers]
-            is_intact = [(len(data), zlib.crc32(data)) for data in contents] == expected
-            manifest = manifest if is_intact else None
+        if not encoded:
+            self.record_removal(key)
+            return
+        manifest = record.decode_manifest(encoded)
+        layers = [*manifest.lower_layers, manifest[:3]]
+        contents = [read_file(path.with_suffix(f".{layer[0]:016x}.slice")) for layer in layers]
+        if read_file(path) != encoded:
+            return
+        is_intact = [(len(data), zlib.crc32(data)) for data in contents] == [
+            layer[1:] for layer in layers
+        ]
         self.manifest_bytes[key] = encoded
-        self.record.manifests.setdefault(key, []).append(manifest)
+        self.record.manifests.setdefault(key, []).append(manifest if is_intact else None)
+
+    def record_removal(self, key: tuple[str, int]) -> None:
+        """A disk that has been replaced counts with the last manifest that it had."""
+        index = key[1]
+        removed = record.decode_manifest(self.manifest_bytes.pop(key))
+        self.record.ended_histories.append((key, self.record.manifests.pop(key)))
+        copies = {
+            name: encoded
+            for (name, other), encoded in self.manifest_bytes.items()
+            if other == index
+        }
+        for merger, name in self.disk_names.items():
+            copies[name] = read_file(self.get_manifest_path(merger, index))
+        del copies[key[0]]
+        manifests = [record.decode_manifest(encoded) for encoded in copies.values() if encoded]
+        self.record.removals.append((key, removed, manifests))
+
+    def get_manifest_path(self, merger: str, index: int) -> Path:
+        return self.directory / merger / f"slices/{index // 1000}/{index}.manifest"
 
     def merge_files(self, name: str, patterns: list[str]) -> record.Array:
         """Returns the batch merge of the files, each in a directory with its host's name."""

@@ -59,6 +59,10 @@ def list_planted_records(record: Record) -> Iterator[tuple[str, Record]]:
     smaller = build_revision(events[1:], replaces_earlier=True)
     yield "inclusion", replace_slice(build_revision(events), smaller, whole)
     yield "durable", add_manifest(lambda _: None)
+    key, (*_, stored) = next(iter(record.manifests.items()))
+    assert stored
+    copies = [stored, stored._replace(progress={})]
+    yield "durable", dataclasses.replace(record, removals=[(key, stored, copies)])
     yield "immutable", add_manifest(lambda manifest: manifest._replace(data_size=0))
     yield "stored_inclusion", add_manifest(lambda manifest: manifest._replace(progress={}))
     yield "copies", dataclasses.replace(record, manifests={})

@@ -43,6 +43,9 @@ class Manifest(NamedTuple):
     progress: dict[tuple[object, ...], tuple[int, ...]]
     lower_layers: list[tuple[int, ...]]  # The identifier, size and checksum of each.
 
+    def includes_progress(self, other: "Manifest") -> bool:
+        return all(self.progress.get(name, ()) >= old for name, old in other.progress.items())
+
 
 @dataclasses.dataclass
 class Revision:
@@ -72,9 +75,17 @@ class Record:
     lost_host: str = ""
     disk_loss_ns: int = 0  # When that host's new index existed.
     readers: list[ReaderRun] = dataclasses.field(default_factory=list)
-    # For each disk and slice, its manifests in order. None means that it or its data was missing.
+    # For each disk and slice, its manifests in order. None means that its data was missing.
     manifests: dict[tuple[str, int], list[Manifest | None]] = dataclasses.field(
         default_factory=dict
+    )
+    # Those of `manifests` that a removal has ended.
+    ended_histories: list[tuple[tuple[str, int], list[Manifest | None]]] = dataclasses.field(
+        default_factory=list
+    )
+    # Each manifest that has disappeared, with those that the other disks then had of its slice.
+    removals: list[tuple[tuple[str, int], Manifest, list[Manifest]]] = dataclasses.field(
+        default_factory=list
     )
     absent_listed_files: list[str] = dataclasses.field(default_factory=list)
     max_memory_mib: float = 0

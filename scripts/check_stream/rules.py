@@ -194,14 +194,17 @@ def check_reader(record: Record, run: ReaderRun, batch: dict[int, Array]) -> Vio
 
 
 def check_manifests(record: Record) -> Violations:
-    for key, manifests in record.manifests.items():
+    for key, manifests in [*record.ended_histories, *record.manifests.items()]:
         if None in manifests:
-            yield "durable", f"{key}: a manifest has disappeared, or its data is not intact"
+            yield "durable", f"{key}: a manifest's data is not intact"
         for earlier, later in itertools.pairwise(filter(None, manifests)):
-            if any(later.progress.get(name, ()) < old for name, old in earlier.progress.items()):
+            if not later.includes_progress(earlier):
                 yield "stored_inclusion", f"{key}: {later} replaced {earlier}"
             if earlier.data_id == later.data_id and earlier[:4] != later[:4]:
                 yield "immutable", f"{key}: the data {later.data_id:016x} has changed"
+    for key, removed, copies in record.removals:
+        if sum(copy.includes_progress(removed) for copy in copies) < 2:
+            yield "durable", f"{key}: a manifest has disappeared without two other copies"
     # A replaced disk has the name of its predecessor and an apostrophe.
     disk_names = {name for name, _ in record.manifests}
     disk_names -= {name[:length] for name in disk_names for length in range(len(name))}

@@ -20,6 +20,9 @@ void record_outcome(MergerState& state, const SliceJob& job, const SliceOutcome&
   state.scheduler->finish_job(job, outcome);
   state.tracker->observe_outcome(job, outcome);
   state.counters.add_outcome(job, outcome);
+  if (!state.scheduler->get_peers().is_preferred_holder(job.slice_index)) {
+    state.surplus_slices.insert_range({job.slice_index, job.slice_index + 1});
+  }
   for (const std::string& warning : outcome.warnings) {
     state.options.log_message(fmt::format(
         "slice from {}: {}", format_time(UnixTime{Duration{job.interval.begin_ns}}), warning));
@@ -46,6 +49,7 @@ void run_jobs(MergerState& state, const BuilderContext& context, StateWriter& wr
       continue;
     }
     state.job_condition.notify_one();
+    state.removal_condition.wait(lock, [&] { return state.removed_slice != job->slice_index; });
     lock.unlock();
     PhaseTimes phase_times;
     const Result<SliceOutcome> outcome = writer.prepare_job(job->slice_index).and_then([&] {

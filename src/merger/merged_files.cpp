@@ -231,13 +231,6 @@ class CopyCheck {
     return copies;
   }
 
-  Result<> check_data_sizes(std::int64_t slice_index, const StoredRevision& revision) {
-    for (const SliceData& data : revision.manifest.list_data_files()) {
-      CURLEW_RETURN_IF_ERROR(mergers_.check_data_size(slice_index, revision.merger_index, data));
-    }
-    return {};
-  }
-
   SliceCopies read_copies(const StampFileId& id, std::int64_t slice_index,
                           std::uint64_t end_offset) {
     RevisionList list = mergers_.fetch_revisions(slice_index, start_.grid);
@@ -260,7 +253,7 @@ class CopyCheck {
       if (file != nullptr ? file->end_offset < end_offset || file->has_gap() : end_offset != 0) {
         continue;
       }
-      if (const Result<> result = check_data_sizes(slice_index, revision); result) {
+      if (const Result<> result = mergers_.check_data_sizes(slice_index, revision); result) {
         copies.event_counts.push_back(file != nullptr ? file->event_count : 0);
       } else {
         copies.errors.push_back(result.error().message);

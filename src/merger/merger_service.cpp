@@ -7,6 +7,7 @@
 #include "merger/job_runner.h"
 #include "merger/peer_monitor.h"
 #include "merger/stream_start.h"
+#include "merger/surplus_remover.h"
 
 // Builds the parts of a merger, and starts and stops their threads.
 
@@ -33,10 +34,19 @@ constexpr milliseconds kPeerPollInterval{100};
 constexpr milliseconds kObservationInterval{500};
 /// For each slice. A manifest of 4,000 sources takes under a tenth of that.
 constexpr milliseconds kScrubInterval{20};
+/// For each group of slices.
+constexpr milliseconds kSurplusInterval{100};
 constexpr std::chrono::seconds kRetentionInterval{2};
 constexpr std::chrono::seconds kCheckpointInterval{5};
 
 std::int64_t read_time_ns() { return read_system_clock().time_since_epoch().count(); }
+
+/// Returns whether df(1) shows over 90%.
+bool is_disk_nearly_full(const std::filesystem::path& directory) {
+  std::error_code error;
+  const std::filesystem::space_info info = space(directory, error);
+  return !error && info.available < (info.capacity - info.free) / 9;
+}
 
 class ThreadedMerger final : public MergerService {
  public:
@@ -74,6 +84,7 @@ class ThreadedMerger final : public MergerService {
     CURLEW_RETURN_IF_ERROR(poll_idle_sources());
     CURLEW_RETURN_IF_ERROR(advance_time());
     CURLEW_RETURN_IF_ERROR(writer_.apply_retention());
+    start_surplus_removal();
     if (!has_started) {
       CURLEW_RETURN_IF_ERROR(start_heartbeats());
     }
@@ -258,6 +269,29 @@ class ThreadedMerger final : public MergerService {
     }
   }
 
+  /// On a nearly full disk, it first frees what it can, because a failed write ends the run.
+  void start_surplus_removal() {
+    {
+      const std::scoped_lock lock(state_.mutex);
+      state_.surplus_slices.insert_range({state_.tracker->get_settings().first_slice,
+                                          std::min(state_.scheduler->get_options().slices.end,
+                                                   grid_.get_slice_index(read_time_ns()) + 1)});
+    }
+    while (is_disk_nearly_full(store_.get_directory()) &&
+           surplus_remover_.examine_next_group(/*keeps_takeovers=*/false)) {
+    }
+    start_timer(kSurplusInterval, [this] {
+      surplus_remover_.examine_next_group(/*keeps_takeovers=*/true);
+      return Result<>{};
+    });
+    start_timer(kSurplusInterval, [this] {
+      const bool is_nearly_full = is_disk_nearly_full(store_.get_directory());
+      const std::scoped_lock lock(state_.mutex);
+      state_.scheduler->set_disk_nearly_full(is_nearly_full);
+      return Result<>{};
+    });
+  }
+
   /// Looks for damage in the slices of earlier runs, newest first. Nothing waits for it.
   void start_scrub() {
     const std::scoped_lock lock(state_.mutex);
@@ -337,6 +371,7 @@ class ThreadedMerger final : public MergerService {
   BuilderContext context_;
   StateWriter writer_{state_, context_};
   std::optional<PeerMonitor> peer_monitor_;
+  SurplusRemover surplus_remover_{state_, context_};
   std::condition_variable timer_condition_;
   std::vector<std::jthread> threads_;
 };

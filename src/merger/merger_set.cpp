@@ -189,15 +189,19 @@ RevisionList MergerSet::fetch_revisions(std::int64_t slice_index, SliceGrid grid
   return query.list_revisions();
 }
 
-Result<> MergerSet::check_data_size(std::int64_t slice_index, std::size_t merger_index,
-                                    const SliceData& data) {
-  CURLEW_ASSIGN_OR_RETURN(const std::string problem,
-                          download_range({.mergers = {&get_transport(merger_index)},
-                                          .name = get_data_name(slice_index, data),
-                                          .begin_offset = data.size - 1,
-                                          .end_offset = data.size},
-                                         [](stamp_format::Bytes) { return Result<>{}; }));
-  return problem.empty() ? Result<>{} : make_failure("{}", problem);
+Result<> MergerSet::check_data_sizes(std::int64_t slice_index, const StoredRevision& revision) {
+  for (const SliceData& data : revision.manifest.list_data_files()) {
+    CURLEW_ASSIGN_OR_RETURN(const std::string problem,
+                            download_range({.mergers = {&get_transport(revision.merger_index)},
+                                            .name = get_data_name(slice_index, data),
+                                            .begin_offset = data.size - 1,
+                                            .end_offset = data.size},
+                                           [](stamp_format::Bytes) { return Result<>{}; }));
+    if (!problem.empty()) {
+      return make_failure("{}", problem);
+    }
+  }
+  return {};
 }
 
 void MergerSet::cancel_reads() {

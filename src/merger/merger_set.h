@@ -56,9 +56,8 @@ class MergerSet {
   [[nodiscard]] RevisionList fetch_revisions(std::int64_t slice_index, SliceGrid grid,
                                              SlowMergers slow_mergers = SlowMergers::kAwait);
 
-  /// Fails unless the merger serves the last byte of `data`.
-  [[nodiscard]] Result<> check_data_size(std::int64_t slice_index, std::size_t merger_index,
-                                         const SliceData& data);
+  /// Fails unless the revision's merger serves the last byte of each of its layers.
+  [[nodiscard]] Result<> check_data_sizes(std::int64_t slice_index, const StoredRevision& revision);
 
   /// Fails the running reads and all later ones, so that every call returns soon.
   void cancel_reads();

@@ -30,6 +30,9 @@ struct MergerState {
   std::condition_variable job_condition;
   std::optional<SliceScheduler> scheduler;
   std::optional<SettingsTracker> tracker;
+  SliceSet surplus_slices{64};  ///< It may have stored these without being a preferred holder.
+  std::optional<std::int64_t> removed_slice;  ///< Its job waits for `removal_condition`.
+  std::condition_variable removal_condition;
   bool is_stopping = false;
   Result<> result;
   MergerCounters counters;

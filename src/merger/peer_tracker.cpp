@@ -253,6 +253,13 @@ const MergerStatus* PeerTracker::find_substitute(std::int64_t slice) const {
   }
 }
 
+bool PeerTracker::has_unfinished_repair(std::size_t index, const SliceQueues& queues) const {
+  const std::optional<MergerStatus>& status = peers_[index].status;
+  return status &&
+         queues.get_queue(get_repair_queue(index))
+             .overlaps({std::min(status->first_pending_slice, status->next_slice), kStreamLimit});
+}
+
 std::optional<std::int64_t> PeerTracker::find_min_next_slice() const {
   std::optional<std::int64_t> next_slice;
   for (const Peer& peer : peers_) {
@@ -279,6 +286,18 @@ bool PeerTracker::have_all_finished() const {
            (peer.has_new_status && peer.status->next_slice >= options_.slices.end &&
             peer.status->first_pending_slice >= options_.slices.end);
   });
+}
+
+bool PeerTracker::is_held_by_peers(std::int64_t slice) const {
+  for (std::uint32_t rank = 0; rank < options_.copy_count; ++rank) {
+    const std::uint32_t index = get_preferred_merger(slice, rank, options_.merger_count);
+    const Peer& peer = peers_[index];
+    if (is_own(peer) || !peer.is_reachable || peer.status->is_refilling ||
+        !is_compatible(index, *peer.status) || peer.status->copy_count != options_.copy_count) {
+      return false;
+    }
+  }
+  return true;
 }
 
 bool PeerTracker::have_all_answered() const {

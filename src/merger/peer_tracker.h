@@ -59,6 +59,8 @@ class PeerTracker {
   [[nodiscard]] const MergerStatus* find_successor(std::int64_t slice) const;
   /// Returns the status of a live peer that has taken over the slice and has started it, or null.
   [[nodiscard]] const MergerStatus* find_substitute(std::int64_t slice) const;
+  /// Returns whether the peer's repair queue has a slice that it had not finished with.
+  [[nodiscard]] bool has_unfinished_repair(std::size_t index, const SliceQueues& queues) const;
   /// Returns the lowest `next_slice` in the peers' last statuses.
   [[nodiscard]] std::optional<std::int64_t> find_min_next_slice() const;
   [[nodiscard]] std::vector<std::uint32_t> list_unavailable_mergers() const;
@@ -72,6 +74,8 @@ class PeerTracker {
   /// Returns whether no available peer has anything left to do before the stream's end.
   [[nodiscard]] bool have_all_finished() const;
   [[nodiscard]] bool have_all_answered() const;
+  /// Returns whether the slice's preferred holders are reachable peers that know of that role.
+  [[nodiscard]] bool is_held_by_peers(std::int64_t slice) const;
 
  private:
   struct Peer {

@@ -8,6 +8,10 @@ QueueKind get_repair_queue(std::size_t merger_index) {
   return static_cast<QueueKind>(static_cast<std::size_t>(QueueKind::kRepair) + merger_index);
 }
 
+std::size_t get_repaired_merger(QueueKind kind) {
+  return static_cast<std::size_t>(kind) - static_cast<std::size_t>(QueueKind::kRepair);
+}
+
 JobKind get_job_kind(QueueKind kind) {
   if (kind == QueueKind::kNew) {
     return JobKind::kNew;

@@ -20,6 +20,7 @@ enum class QueueKind : std::uint32_t {
 };
 
 [[nodiscard]] QueueKind get_repair_queue(std::size_t merger_index);
+[[nodiscard]] std::size_t get_repaired_merger(QueueKind kind);
 [[nodiscard]] JobKind get_job_kind(QueueKind kind);
 
 /// The slices that are due and need a job, and those whose job is running.

@@ -136,6 +136,11 @@ std::optional<std::int64_t> SliceScheduler::route_new_slices() {
   return router_.route_slices(peers_, elapsed_ns_, queues_);
 }
 
+bool SliceScheduler::has_awaited_slices(QueueKind kind) const {
+  return kind < QueueKind::kRepair ||
+         peers_.has_unfinished_repair(get_repaired_merger(kind), queues_);
+}
+
 bool SliceScheduler::can_start_job(QueueKind kind) const {
   const bool has_new_slices = !queues_.get_queue(QueueKind::kNew).is_empty();
   const std::size_t new_count = queues_.count_running_jobs(QueueKind::kNew);
@@ -151,7 +156,7 @@ bool SliceScheduler::can_start_job(QueueKind kind) const {
   // Readers cannot use the new slices until the earlier ones are complete, and an overload can last
   // for hours. MergeQueue limits these jobs' share of the threads.
   if (has_new_slices) {
-    return kind < QueueKind::kRepair && queues_.count_running_jobs(kind) == 0;
+    return has_awaited_slices(kind) && queues_.count_running_jobs(kind) == 0;
   }
   // Checks can last long, and a retry can time out, so each takes one job at most.
   if (kind == QueueKind::kRetry) {
@@ -159,7 +164,7 @@ bool SliceScheduler::can_start_job(QueueKind kind) const {
   }
   return kind < QueueKind::kCheck ||
          (count_running_jobs(JobKind::kCheck) == 0 &&
-          (kind == QueueKind::kCheck || new_count <= 1 || elapsed_ns_ >= repair_time_ns_));
+          (has_awaited_slices(kind) || new_count <= 1 || elapsed_ns_ >= repair_time_ns_));
 }
 
 std::optional<std::int64_t> SliceScheduler::take_slice(QueueKind kind) {
@@ -168,12 +173,14 @@ std::optional<std::int64_t> SliceScheduler::take_slice(QueueKind kind) {
   SliceSet running_slices;
   std::optional<std::int64_t> taken_slice;
   while (!taken_slice && !queue.is_empty()) {
+    const bool omits_extra_copy = is_disk_nearly_full_ && !has_awaited_slices(kind);
     const std::int64_t slice = queues_.choose_slice(kind);
     queue.erase_range({slice, slice + 1});
     // A slice that is still new gets a job anyway.
     if (queues_.get_running_jobs().contains(slice)) {
       running_slices.insert_range({slice, slice + 1});
-    } else if (is_holder(slice) && !router_.is_delegated(slice) &&
+    } else if (is_holder(slice) && (!omits_extra_copy || peers_.is_preferred_holder(slice)) &&
+               !router_.is_delegated(slice) &&
                !queues_.get_queue(QueueKind::kNew).contains(slice)) {
       taken_slice = slice;
     }

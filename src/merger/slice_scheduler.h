@@ -10,8 +10,8 @@
 // reported is in a queue, is running, or waits for that source. A merger that starts without a
 // checkpoint checks all of its slices.
 //
-// Invariant: new slices go first, but stop only the repairs. Copies have their own jobs, and the
-// other queues take turns.
+// Invariant: new slices go first, but stop only the repair of slices that their merger had
+// finished. Copies have their own jobs, and the other queues take turns.
 //
 // Invariant: a slice expires only by its age, according to both the system clock and the sources'
 // current watermarks.
@@ -54,6 +54,9 @@ class SliceScheduler {
   /// Starts no job for a slice before `end_slice`, until a later call lowers it.
   void withhold_slices(std::int64_t end_slice);
 
+  /// While set, an unavailable peer's finished slices get no extra copy.
+  void set_disk_nearly_full(bool is_nearly_full) { is_disk_nearly_full_ = is_nearly_full; }
+
   /// `now_ns` is the system clock. Report each peer once before the first call.
   void advance_time(std::int64_t now_ns);
   /// `status` is null if the peer is unreachable, or has answered that it has never run.
@@ -89,6 +92,9 @@ class SliceScheduler {
   [[nodiscard]] bool is_holder(std::int64_t slice) const {
     return peers_.get_rank(slice) < options_.copy_count;
   }
+  [[nodiscard]] bool has_running_job(std::int64_t slice) const {
+    return queues_.get_running_jobs().contains(slice);
+  }
   /// Includes running, retried and withheld slices, and those of other mergers.
   [[nodiscard]] std::int64_t count_queued_slices(JobKind kind) const;
   [[nodiscard]] std::size_t count_running_jobs(JobKind kind) const;
@@ -105,6 +111,8 @@ class SliceScheduler {
   [[nodiscard]] std::int64_t get_next_unstarted_slice() const;
   [[nodiscard]] std::int64_t find_first_pending_slice() const;
   [[nodiscard]] std::optional<std::int64_t> route_new_slices();
+  /// Returns false if the queue has only slices that an unavailable peer had finished.
+  [[nodiscard]] bool has_awaited_slices(QueueKind kind) const;
   [[nodiscard]] bool can_start_job(QueueKind kind) const;
   [[nodiscard]] std::optional<std::int64_t> take_slice(QueueKind kind);
   [[nodiscard]] SliceJob make_job(std::int64_t slice, QueueKind kind);
@@ -127,6 +135,7 @@ class SliceScheduler {
   std::int64_t first_retained_slice_ = 0;
   std::int64_t withheld_end_ = 0;
   std::uint64_t edit_count_ = 0;
+  bool is_disk_nearly_full_ = false;
   std::shared_ptr<const SourceTable> table_ = std::make_shared<SourceTable>();
   std::optional<std::int64_t> now_ns_;
   /// Advances with the system clock, but not across a step of it or a pause of this process.

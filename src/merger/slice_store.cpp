@@ -353,6 +353,19 @@ void SliceStore::remove_included_data(std::int64_t slice_index, const SliceManif
   ::rmdir(directory.c_str());
 }
 
+bool SliceStore::remove_slice(std::int64_t slice_index, const SliceManifest& manifest) const {
+  const std::filesystem::path path = directory_ / get_manifest_name(slice_index);
+  if (std::error_code error;
+      exists(get_damaged_directory(path), error) || error || ::unlink(path.c_str()) != 0) {
+    return false;
+  }
+  ::unlink(get_layers_path(path, manifest).c_str());
+  for (const SliceData& data : manifest.list_data_files()) {
+    ::unlink((directory_ / get_data_name(slice_index, data)).c_str());
+  }
+  return true;
+}
+
 Result<> SliceStore::remove_expired_slices(std::int64_t first_slice) const {
   std::error_code error;
   for (const auto& entry :

@@ -9,7 +9,8 @@
 #include "platform/file_descriptor.h"
 
 // Invariant: a manifest gets its visible name only once it and its data would survive a power loss.
-// Apart from the retention, data is removed only once a durable revision has all of its events.
+// Apart from the retention, data is removed only once a durable revision has all of its events,
+// here or on each of the slice's preferred mergers.
 
 namespace curlew {
 
@@ -86,6 +87,9 @@ class SliceStore {
   [[nodiscard]] Result<> store_revision(std::int64_t slice_index, const SliceManifest& manifest,
                                         const NewDataFiles& new_files) const;
 
+  /// `manifest` is the local revision. Returns false if the slice is kept, as it is while replaced
+  /// data has events that the revision lacks.
+  [[nodiscard]] bool remove_slice(std::int64_t slice_index, const SliceManifest& manifest) const;
   /// Removes each group of slices that lies wholly before `first_slice`.
   [[nodiscard]] Result<> remove_expired_slices(std::int64_t first_slice) const;
 

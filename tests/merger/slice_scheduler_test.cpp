@@ -327,6 +327,28 @@ TEST(SliceSchedulerCopyTest, MergerRevisesTheSlicesOfAPeerThatExitedDuringItsRun
   EXPECT_TRUE(job.is_owner);
 }
 
+TEST(SliceSchedulerCopyTest, NearlyFullMergerRepairsOnlyTheSlicesThatItHoldsAnyway) {
+  for (const bool is_nearly_full : {false, true}) {
+    SliceScheduler scheduler({.grid = {10},
+                              .slices = {0, 6},
+                              .merger_count = 3,
+                              .takeover_timeout_ns = 100,
+                              .rechecked_slice_count = 0},
+                             0);
+    scheduler.resume_run({.slices = {0, 6}, .peers = {{}, {}, {}}});
+    scheduler.set_disk_nearly_full(is_nearly_full);
+    std::set<std::int64_t> slices;
+    for (std::int64_t now_ns = 1000; now_ns < 2000; now_ns += 10) {
+      scheduler.advance_time(now_ns);
+      while (const std::optional<SliceJob> job = scheduler.start_job()) {
+        slices.insert(job->slice_index);
+        scheduler.finish_job(*job, {});
+      }
+    }
+    EXPECT_EQ(slices.size(), is_nearly_full ? 4 : 6);
+  }
+}
+
 TEST(SliceSchedulerCopyTest, SliceCountsAsQueuedWhileItRunsOrAwaitsItsRetry) {
   SliceScheduler scheduler({.grid = {10}, .slices = {0, 1}, .resumed_slice = 1}, 0);
   scheduler.advance_time(1000);

@@ -255,6 +255,23 @@ TEST(StreamProgressTest, SurvivorAtNinetyPercentLoadDelaysNoSliceByOverThreeSeco
   });
 }
 
+TEST(StreamProgressTest, OverloadedSurvivorRevisesTheSealedSlicesOfADeadPeer) {
+  for_each_seed(5, [](std::uint32_t seed) {
+    TimedWorld world(seed, {.slice_ticks = 1.4 * kTicksPerSlice});
+    world.run_for(10);
+    const std::int64_t outage_slice = kGrid.get_slice_index(world.now_ns_);
+    world.source_partitions_[0] = 1;
+    world.run_for(20);
+    world.stop_merger(1);
+    world.run_for(10);
+    world.source_partitions_[0] = 0;
+    world.run_for(30);
+    for (std::int64_t slice = outage_slice; slice < outage_slice + 40; ++slice) {
+      EXPECT_TRUE(world.is_complete(slice)) << slice - outage_slice;
+    }
+  });
+}
+
 TEST(StreamProgressTest, MergerInACrashLoopOwnsNoSlice) {
   for_each_seed(10, [](std::uint32_t seed) {
     TimedWorld world(seed, {.merger_count = 2 + seed % 3, .slice_ticks = 3});
