@@ -60,6 +60,5 @@ A failed writer stops its host's watermark until it is closed, which the manual 
 
 - A writer of 0.6.0 has no records. Its failure, the truncation of a file without a final name, and the growth of a moved file do not show.
 - A late event that was never indexed is hidden if both its file and the checkpoint are lost. The publisher then has the same files as after `list-merged`.
-- The last refused stamp or captured counter counts only at the writer's next call, which may be its retry.
 - An application that is killed over a second after its publisher was stopped by hand, and before a reboot, gives an unproved gap.
 - Events from before an estimate that no file of an earlier boot dates have no time. They are sorted at the publisher's time, once.

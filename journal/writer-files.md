@@ -16,10 +16,10 @@ It also checks, before each write and sync, that its file has a link and the exp
 | Where the next file number is | In `.NAME.next` and in the attribute | The attribute alone is lost by `tar` and unreadable in a drop directory. The file only for such directories was built first, and missed the backup. The file alone is lost when all files are removed. |
 | What retries a refused event | The same identifier with the same stamp or counter | An explicit call would be a new interface. An identifier alone may name an instrument. |
 | Who records refusals that no event follows | The sync thread, through two counters | A lock would enter the append. Holding the watermark would stop the stream for an idle writer. |
-| Events after a suspend or a freeze | They wait up to 5 s for the next estimate. A flush, or a half-full buffer, uses the previous estimate plus the suspended time. | Counter events: a file has one reference point, which precedes the suspend. |
+| Events after a suspend or a freeze | They wait up to 5 s for the next estimate. After that, or with a half-full buffer, they get the previous estimate plus the suspended time. | Counter events: a file has one reference point, which precedes the suspend. |
 | A caller's clock on a replaced page | The append compares the counter kinds, and the conversion thread makes it compare again. | A kind in each buffered event would not give the event a value of the right counter. |
 
-After a freeze, a flush within the wait still dates its events before the freeze, because no clock of the host has counted it. They have no interval.
+Events that outlast that wait are [dated before a freeze](bug-flush-dates-events-before-freeze.md), because no clock of the host has counted it. They have no interval.
 Up to 20 ms of events from before a suspend can be dated after it.
 
 ## Cost

@@ -59,7 +59,7 @@ FileCondition classify_file(const FileEvidence& evidence, std::uint64_t valid_si
   if (record.has_flag(WriterRecord::kHasFailed)) {
     return FileCondition::kWriterFailed;
   }
-  if (record.has_flag(WriterRecord::kHasRefusedEvents) ||
+  if (record.has_flag(WriterRecord::kHasRefusedEvents | WriterRecord::kHasPendingRefusal) ||
       last.header.totals.refused_event_count != 0) {
     return FileCondition::kHasRefusedEvents;
   }

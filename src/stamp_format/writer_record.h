@@ -16,6 +16,9 @@ struct WriterRecord {
   static constexpr std::uint16_t kHasFailed = 1;  ///< `max_time_ns` includes the time since.
   static constexpr std::uint16_t kHasRefusedEvents = 2;
   static constexpr std::uint16_t kHasUnknownTimes = 4;  ///< The time range omits some events.
+  /// No block counts a refusal yet, or the caller may still retry it. It is final at the writer's
+  /// end.
+  static constexpr std::uint16_t kHasPendingRefusal = 8;
 
   std::uint32_t checksum = 0;  ///< Also covers the writer's identifier and the file's index.
   BlockKind last_block_kind = BlockKind::kOrdinary;

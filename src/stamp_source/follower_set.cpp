@@ -50,7 +50,8 @@ std::int64_t FollowerSet::follow_writers(IndexUpdate& update) {
     if (has_ended != true) {
       running_writers_.insert(writer_id);
       dead_writers_.erase(writer_id);
-    } else if (!is_writer_closed(writer_id) && dead_writers_.insert(writer_id).second) {
+    } else if (!is_writer_closed(writer_id) && !follower.get_position().is_imported &&
+               dead_writers_.insert(writer_id).second) {
       newly_dead_writers_.insert(writer_id);
     }
     if (!has_ended) {
@@ -123,6 +124,7 @@ void FollowerSet::activate_changed_writers(const IndexUpdate& update) {
       }
       // With the published watermark, overlapping new writers would hold it forever.
       WriterPosition start{.watermark_ns = std::max(published_ns, new_writer_watermark_ns_)};
+      start.is_imported = !is_reindexing_;  // Until its follower sees a registration.
       // A registration is removed only with the writer's position.
       if (is_reindexing_ || !directory.has_original_registration(writer_id)) {
         start.reindexed_end_ns =
@@ -130,6 +132,7 @@ void FollowerSet::activate_changed_writers(const IndexUpdate& update) {
       }
       followers_.try_emplace(writer_id, writer_id, start);
     }
+    followers_.at(writer_id).report_change();
     active_writers_.insert(writer_id);
   }
   is_reindexing_ = false;

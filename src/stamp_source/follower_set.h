@@ -26,7 +26,8 @@ class FollowerSet {
   [[nodiscard]] const std::set<std::uint64_t>& get_running_writers() const {
     return running_writers_;
   }
-  /// Returns the writers that the last follow_writers() newly found ended without their last block.
+  /// Returns the writers that the last follow_writers() newly found ended without their last block,
+  /// except imported ones.
   [[nodiscard]] const std::set<std::uint64_t>& get_newly_dead_writers() const {
     return newly_dead_writers_;
   }

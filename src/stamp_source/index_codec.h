@@ -32,6 +32,9 @@ struct WriterPosition {
   /// The writer's files from before this time may have been indexed, merged and deleted. It is
   /// kNoTimeNs once the position has passed it.
   std::int64_t reindexed_end_ns = stamp_format::kNoTimeNs;
+  /// The writer's files have appeared without a registration, in a directory that was already
+  /// indexed. Its lock elsewhere is then no sign of a replaced directory.
+  bool is_imported = false;
   bool is_in_gap = false;  ///< Only from a checkpoint of version 1: the gap is not yet listed.
   stamp_format::Placement placement;  ///< Its checksum is 0.
 

@@ -4,7 +4,6 @@
 #include "stamp_source/publisher.h"
 
 #include <algorithm>
-#include <functional>
 #include <limits>
 #include <random>
 
@@ -28,6 +27,9 @@ constexpr std::uint64_t kCheckpointInterval = 100;
 constexpr std::uint64_t kPruningInterval = 10;
 /// In each update. The pages of a day take 4.5 s.
 constexpr std::size_t kCheckedPageCount = 32;
+/// Only its entry shows that a complete slice lacks a late event. So a page outlasts its files
+/// until this long after its last late entry.
+constexpr std::int64_t kLateEntryRetentionNs = std::int64_t{30} * 86'400 * 1'000'000'000;
 constexpr const char* kCopyWarning =
     "the index is a copy, as from a backup, and may be out of date, so a new one starts";
 
@@ -152,8 +154,12 @@ class DirectoryPublisher final : public StampPublisher {
     std::erase_if(unreachable_writers_, [this](std::uint64_t writer_id) {
       return running_writers_.contains(writer_id) || followers_.is_writer_closed(writer_id);
     });
-    std::erase_if(old_directory_writers_,
-                  std::bind_front(&FollowerSet::is_writer_closed, &followers_));
+    // A locked registration is current, so it shows each event that this directory lacks.
+    std::erase_if(old_directory_writers_, [this](std::uint64_t writer_id) {
+      const auto registration = RegistrationReader::open(directory_.get_path(), writer_id);
+      return followers_.is_writer_closed(writer_id) ||
+             (running_writers_.contains(writer_id) && registration && registration->is_locked());
+    });
     unreachable_writers_.insert(old_directory_writers_.begin(), old_directory_writers_.end());
     if (unreachable_writers_.empty()) {
       return watermark_ns;
@@ -292,8 +298,13 @@ class DirectoryPublisher final : public StampPublisher {
       const auto end = std::ranges::lower_bound(indexed.entries, *first_listed_cell, {},
                                                 &IndexEntry::cell_number);
       for (const auto& entry : std::span(indexed.entries.begin(), end)) {
-        auto& files = additions[get_page_number(entry.cell_number)].files;
-        files.try_emplace(id, IndexedFile{indexed.file}).first->second.entries.push_back(entry);
+        StampIndex& addition = additions[get_page_number(entry.cell_number)];
+        addition.files.try_emplace(id, IndexedFile{indexed.file})
+            .first->second.entries.push_back(entry);
+        if (entry.end_offset != 0 &&
+            index_.has_late_change(get_cell_interval(entry.cell_number, entry.cell_number))) {
+          addition.watermark_ns = index_.watermark_ns;
+        }
         index_.paged_end_ns =
             std::max(index_.paged_end_ns, get_cell_interval(0, entry.cell_number).end_ns);
       }
@@ -315,6 +326,7 @@ class DirectoryPublisher final : public StampPublisher {
         continue;
       }
       page->sequence_number = index_.sequence_number;
+      page->watermark_ns = std::max(page->watermark_ns, addition.watermark_ns);
       page->add_files(addition.files);
       CURLEW_RETURN_IF_ERROR(store_.save_index(name, *page));
       index_.add_page(page_number);
@@ -344,6 +356,8 @@ class DirectoryPublisher final : public StampPublisher {
                                 add_time_offset(loss.interval.end_ns, kLossMarginNs)});
     };
     if (pruning_time_ns_ > std::min(index_.watermark_ns, index_.paged_end_ns) ||
+        (page &&
+         add_time_offset(page->watermark_ns, kLateEntryRetentionNs) > index_.watermark_ns) ||
         (page && std::ranges::any_of(index_.losses, awaits_repair)) ||
         (page && std::ranges::any_of(page->files, [this](const auto& entry) {
            return directory_.get_files().contains(entry.first);
@@ -378,7 +392,8 @@ class DirectoryPublisher final : public StampPublisher {
   std::vector<std::string> start_warnings_;
   bool has_loaded_copy_ = false;
   std::set<std::uint64_t> running_writers_;  ///< In the previous update, also of an earlier index.
-  /// They were running when the directory was replaced, and their last block has not been seen.
+  /// They were running when the directory was replaced, and neither their last block nor a
+  /// locked registration has been seen since.
   std::set<std::uint64_t> old_directory_writers_;
   /// Those, and the writers that look dead here but had a lock in another directory.
   std::set<std::uint64_t> unreachable_writers_;

@@ -176,6 +176,11 @@ StreamInterval StampIndex::add_loss(const ListedLoss& loss) {
   return unite_intervals(united, loss.interval);
 }
 
+bool StampIndex::has_late_change(const StreamInterval& interval) const {
+  return std::ranges::any_of(
+      late_changes, [&](const LateChange& change) { return change.interval.overlaps(interval); });
+}
+
 void StampIndex::add_boot(std::uint64_t boot_key, std::int64_t host_watermark_ns) {
   if (boots.empty() || boots.back().boot_key != boot_key) {
     boots.push_back({boot_key, host_watermark_ns});

@@ -83,7 +83,8 @@ struct PublisherRun {
   bool operator==(const PublisherRun&) const = default;
 };
 
-/// The contents of the listing. A page uses `version.index_id`, `sequence_number` and `files`.
+/// The contents of the listing. A page uses `version.index_id`, `sequence_number` and `files`. Its
+/// `watermark_ns` is that of the last listing from which it took a late entry.
 struct StampIndex {
   ListingVersion version;
   /// Counts the listings. A page has that of the latest listing from which it took entries.
@@ -107,6 +108,8 @@ struct StampIndex {
   /// Extends a loss of the same file whose bytes, or without bytes whose times, touch the new one.
   /// Returns the times whose losses have changed.
   StreamInterval add_loss(const ListedLoss& loss);
+
+  [[nodiscard]] bool has_late_change(const StreamInterval& interval) const;
 
   /// Does nothing if `boot_key` is that of the latest boot.
   void add_boot(std::uint64_t boot_key, std::int64_t host_watermark_ns);

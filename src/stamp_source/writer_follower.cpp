@@ -28,6 +28,21 @@ bool has_failed(const std::optional<WriterRecord>& record) {
   return record && record->has_flag(WriterRecord::kHasFailed);
 }
 
+/// The buffer was full of the events before the refusal, and the watermark has continued since.
+StreamInterval find_pending_refusal_interval(const IndexUpdate& update,
+                                             const WriterPosition& position,
+                                             const WriterRecord& record) {
+  const std::int64_t last_event_ns = std::max(position.max_time_ns, record.max_time_ns);
+  if (last_event_ns == kNoTimeNs) {
+    return {position.watermark_ns, update.present_ns};
+  }
+  const std::int64_t end_ns =
+      record.watermark_ns != kNoTimeNs && !record.has_flag(WriterRecord::kHasUnknownTimes)
+          ? add_time_offset(std::max(last_event_ns, record.watermark_ns), kLossMarginNs)
+          : update.present_ns;
+  return {add_time_offset(std::min(last_event_ns, end_ns), -kLossMarginNs), end_ns};
+}
+
 void warn_of_failure(IndexUpdate& update, std::uint64_t writer_id) {
   update.warnings.push_back(fmt::format(
       "writer {:016x} has failed, so the watermark cannot advance until it is closed", writer_id));
@@ -49,7 +64,10 @@ Result<bool> WriterFollower::index_new_blocks(IndexUpdate& update) {
   if (update.remaining_entry_count <= 0 && !indexer_ && position_.state == State::kReading) {
     return false;  // Each update of a backlog would otherwise open and sync every writer's file.
   }
-  uses_lock_ |= update.directory.get_registered_writers().contains(writer_id_);
+  if (update.directory.get_registered_writers().contains(writer_id_)) {
+    uses_lock_ = true;
+    position_.is_imported = false;
+  }
   std::optional<RegistrationReader> registration;
   Step step = has_ended_for_good_ ? Step::kEnd : Step::kContinue;
   while (step == Step::kContinue && position_.state != State::kClosed) {
@@ -160,6 +178,12 @@ Result<WriterFollower::Step> WriterFollower::follow_unlocked_file(
   const BlockKind recorded_kind = evidence.record.value_or(WriterRecord{}).last_block_kind;
   const bool has_later_file = find_next_file(update) != nullptr ||
                               registration.get_record_count() > position_.file_index + 1;
+  // Only an outdated copy of the registration has made such a writer look dead.
+  if (position_.state == State::kDead && evidence.record &&
+      (registration.is_locked() || recorded_kind == BlockKind::kEndOfSeries ||
+       evidence.record->watermark_ns > position_.file_watermark_ns)) {
+    position_.state = State::kReading;
+  }
   const bool is_running = registration.is_locked() && !has_later_file;
   const bool is_growing = is_running && recorded_kind == BlockKind::kOrdinary;
   if (is_running && has_failed(evidence.record)) {
@@ -308,6 +332,12 @@ void WriterFollower::record_death(IndexUpdate& update, const FileEvidence& evide
                       .may_be_merged = position_.is_reindexed(interval.begin_ns)},
                      fmt::format("writer {:016x} has failed", writer_id_)});
   }
+  if (record.has_flag(WriterRecord::kHasPendingRefusal)) {
+    update.add_loss({{.file_id = get_file_id(),
+                      .interval = find_pending_refusal_interval(update, position_, record),
+                      .may_be_merged = position_.is_reindexed(record.watermark_ns)},
+                     fmt::format("writer {:016x} has refused an event", writer_id_)});
+  }
   std::uint64_t boot_key = record.boot_key;
   if (indexer_) {
     const ListedFile& file = indexer_->get_file().get_file();
@@ -325,6 +355,7 @@ void WriterFollower::record_death(IndexUpdate& update, const FileEvidence& evide
       (boot_key != 0 ? boot_key != boot.boot_key : watermark_ns < boot.first_watermark_ns)) {
     boot.unclosed_watermark_ns = std::max(boot.unclosed_watermark_ns, watermark_ns);
   }
+  position_.file_watermark_ns = watermark_ns;
   position_.state = State::kDead;
 }
 

@@ -20,6 +20,9 @@ class WriterFollower {
   /// call continues at the same block.
   [[nodiscard]] Result<bool> index_new_blocks(IndexUpdate& update);
 
+  /// Makes the next call examine the files of a writer that had ended.
+  void report_change() { has_ended_for_good_ = false; }
+
   /// Returns false if the writer has not ended, or if its files could still grow.
   [[nodiscard]] bool has_ended_for_good() const {
     return has_ended_for_good_ || position_.state == WriterPosition::State::kClosed;

@@ -184,6 +184,7 @@ int EventWriter::reserve_and_push(std::uint64_t value, std::uint64_t event_id,
     ++refused_count_;
   }
   const std::uint64_t free_count = count_free_space();
+  has_refused_event_ = free_count == 0 && can_retry_event(event);
   if (free_count == 0) {
     if (can_retry_event(event)) {
       refused_event_ = event;
@@ -265,10 +266,16 @@ void EventWriter::write_blocks() {
   queue_lock.unlock();
   // This also fails a flush whose blocks another thread took, and has not yet reported as lost.
   files_->set_reference(reference);
+  const auto record_refusals = [this] {
+    files_->set_pending_refusal(has_refused_event_ || refused_count_ != written_refused_count_);
+  };
+  record_refusals();
   for (const stamp_format::EncodedBlock& block : blocks) {
     files_->write_block(block);
     written_count_ += block.totals.event_count;
+    written_refused_count_ += block.totals.refused_event_count;
   }
+  record_refusals();
 }
 
 void EventWriter::record_progress() {
@@ -304,7 +311,10 @@ std::int64_t EventWriter::read_earliest_time_ns() {
 int EventWriter::flush_events() {
   const SignalDeferral deferral;
   return run_action([this] {
-    convert_events();
+    while (!convert_dated_events()) {
+      const BlockingCallScope blocking_call;
+      std::this_thread::sleep_for(kConversionInterval);
+    }
     write_blocks();
   });
 }
@@ -356,6 +366,7 @@ int EventWriter::close_files() {
     return prepare_exit();
   }
   refused_count_ += refused_event_ ? 1 : 0;
+  has_refused_event_ = false;
   run_action([this] {
     read_earliest_time_ns();  // An estimate may have arrived since the last event.
     queue_refusals();

@@ -149,7 +149,8 @@ class EventWriter {
   std::atomic<CounterKind> adopted_counter_kind_{};
   const std::uint64_t capacity_;
   const bool waits_when_full_;
-  std::optional<BufferedEvent> refused_event_;  ///< Not yet counted: the caller may retry it.
+  std::optional<BufferedEvent> refused_event_;   ///< Not yet counted: the caller may retry it.
+  std::atomic<bool> has_refused_event_ = false;  ///< It is cleared after the event is counted.
   std::atomic<std::uint64_t> refused_count_ = 0;
   /// The part of `refused_count_` that an event or a block carries. The sync thread also raises it.
   std::atomic<std::uint64_t> carried_refused_count_ = 0;
@@ -169,6 +170,7 @@ class EventWriter {
 
   std::mutex write_mutex_;  ///< Keeps the queued blocks in order on their way to `files_`.
   std::atomic<std::uint64_t> written_count_ = 0;
+  std::uint64_t written_refused_count_ = 0;
   std::optional<FileSeries> files_;
   std::atomic<bool> has_files_ = false;
 

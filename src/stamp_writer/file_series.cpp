@@ -91,8 +91,13 @@ void FileSeries::open_file() {
   encoder_.emplace(header);
   try {
     file->write_bytes(encoder_->take_bytes());
-    registration_.add_record(header.file_index,
-                             {.boot_key = stamp_format::compute_boot_key(header.boot_id)});
+    registration_.add_record(
+        header.file_index,
+        {.flags = has_pending_refusal_ ? WriterRecord::kHasPendingRefusal : std::uint16_t{0},
+         .boot_key = stamp_format::compute_boot_key(header.boot_id)});
+    if (has_pending_refusal_) {
+      record_pending_refusal(false);  // In the previous file's record.
+    }
     if (header.file_index == 0) {
       registration_.register_writer();
     }
@@ -215,6 +220,25 @@ void FileSeries::record_block(const stamp_format::EncodedBlock& block, std::uint
       if (totals.event_count == 0) {
         add_current_time(record);
       }
+    }
+  });
+}
+
+void FileSeries::set_pending_refusal(bool is_pending) {
+  run_write([&] {
+    if (std::exchange(has_pending_refusal_, is_pending) != is_pending) {
+      record_pending_refusal(is_pending);
+    }
+  });
+}
+
+void FileSeries::record_pending_refusal(bool is_pending) {
+  has_unsynced_blocks_ = true;
+  registration_.update_record(file_index_, [&](WriterRecord& record) {
+    if (is_pending) {
+      record.flags |= WriterRecord::kHasPendingRefusal;
+    } else {
+      record.flags &= ~WriterRecord::kHasPendingRefusal;
     }
   });
 }

@@ -42,6 +42,9 @@ class FileSeries {
   /// Limits the times of the refusals and the failure so far. `time_ns` may be kNoTimeNs.
   void set_current_time(std::int64_t time_ns) { current_time_ns_ = time_ns; }
 
+  /// Records whether an event is refused that no written block counts.
+  void set_pending_refusal(bool is_pending);
+
   /// Records that the writer has been losing events until the current time. Does not throw.
   void record_failure(int error_number);
 
@@ -78,6 +81,7 @@ class FileSeries {
   void append_block(const stamp_format::EncodedBlock& block,
                     stamp_format::BlockKind kind = stamp_format::BlockKind::kOrdinary);
   void record_block(const stamp_format::EncodedBlock& block, std::uint64_t end_offset);
+  void record_pending_refusal(bool is_pending);
   void finish_file(stamp_format::BlockKind kind);
   void rotate_file();
   [[nodiscard]] bool has_space(std::size_t event_count) const;
@@ -102,6 +106,7 @@ class FileSeries {
   /// Follows the running sync, so it already applies to the next block.
   std::int64_t next_watermark_ns_ = stamp_format::kNoTimeNs;
   bool has_unsynced_blocks_ = true;
+  bool has_pending_refusal_ = false;
 
   std::mutex publication_mutex_;  ///< Keeps the files' publications in order.
   int publication_error_number_ = 0;

@@ -13,6 +13,13 @@
 #include "stamp_writer/writer_registration.h"
 
 namespace curlew {
+namespace {
+
+bool is_same_inode(const struct stat& left, const struct stat& right) {
+  return left.st_dev == right.st_dev && left.st_ino == right.st_ino;
+}
+
+}  // namespace
 
 WriterDirectory::WriterDirectory(const std::filesystem::path& writer_path)
     : writer_name_(writer_path.filename()),
@@ -23,6 +30,19 @@ WriterDirectory::WriterDirectory(const std::filesystem::path& writer_path)
     descriptor_ = OwnedDescriptor::open_path(get_writer_directory(writer_path), O_PATH);
     check_call(!descriptor_.is_empty());
   }
+  std::error_code error;
+  absolute_path_ = std::filesystem::absolute(writer_path, error);
+}
+
+std::optional<WriterDirectory> WriterDirectory::open_replacement() const {
+  struct stat own {};
+  struct stat named {};
+  if (absolute_path_.empty() || ::fstat(get_number(), &own) != 0 ||
+      ::stat(get_writer_directory(absolute_path_).c_str(), &named) != 0 ||
+      is_same_inode(own, named)) {
+    return std::nullopt;
+  }
+  return WriterDirectory(absolute_path_);
 }
 
 OwnedDescriptor WriterDirectory::open_file(const std::string& name, int flags) const {
@@ -44,7 +64,7 @@ bool WriterDirectory::is_name_of_file(const std::string& name, const OwnedDescri
   struct stat status {};
   check_call(::fstat(file.get_number(), &status) == 0);
   const std::optional<struct stat> named = find_name(name);
-  return named && named->st_dev == status.st_dev && named->st_ino == status.st_ino;
+  return named && is_same_inode(*named, status);
 }
 
 void WriterDirectory::rename_file(const std::string& name, const std::string& new_name) const {

@@ -24,6 +24,9 @@ class WriterDirectory {
   /// Without read permission, the descriptor permits no sync, lock, listing or attribute.
   [[nodiscard]] bool is_readable() const { return is_readable_; }
 
+  /// Returns the directory that the writer's path names now, if that is another one.
+  [[nodiscard]] std::optional<WriterDirectory> open_replacement() const;
+
   /// On a failure, the result is empty and errno is set.
   [[nodiscard]] OwnedDescriptor open_file(const std::string& name, int flags) const;
   /// Returns std::nullopt only if nothing has the name. Follows no symbolic link.
@@ -36,6 +39,7 @@ class WriterDirectory {
   void sync_names() const;
 
  private:
+  std::filesystem::path absolute_path_;  ///< The writer's. Empty if it is unknown.
   std::string writer_name_;
   OwnedDescriptor descriptor_;
   bool is_readable_;

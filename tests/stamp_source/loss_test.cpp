@@ -243,6 +243,54 @@ TEST_F(LossTest, RefusedEventsAreAGap) {
   EXPECT_THAT(find_incomplete_seconds(), ElementsAre(3, 4, 5));
 }
 
+class PendingRefusalTest : public LossTest {
+ protected:
+  /// The writer is idle after the refusal, and is killed in its next file.
+  void kill_writer(bool has_retried) {
+    ManualWriter writer(get_path("feed.stamps"), 1 << 16);
+    write_seconds(writer, 0, 3);
+    writer.set_pending_refusal(true);
+    for (int step = 0; !exists(get_file_path(0)); ++step) {
+      writer.record_progress(get_time_ns(4.1) + step);
+    }
+    writer.set_pending_refusal(!has_retried);
+    publish(get_time_ns(5));
+  }
+};
+
+TEST_F(PendingRefusalTest, IsALossOnceTheWriterHasEnded) {
+  kill_writer(/*has_retried=*/false);
+  EXPECT_THAT(find_incomplete_seconds(), ElementsAre(2, 3, 4, 5));
+  EXPECT_EQ(list_interval(get_second(3)).losses.size(), 1U);
+}
+
+TEST_F(PendingRefusalTest, IsNoLossAfterARetry) {
+  kill_writer(/*has_retried=*/true);
+  EXPECT_THAT(find_incomplete_seconds(), IsEmpty());
+}
+
+TEST_F(LossTest, EntryOfALateEventOutlastsItsFileBy30Days) {
+  constexpr double kDaySeconds = 86'400;
+  const auto publish_repeatedly = [this](double second) {
+    for (int update = 0; update < 41; ++update) {
+      publish(get_time_ns(second));
+    }
+  };
+  publish(get_time_ns(100));
+  {
+    ManualWriter writer(get_path("feed.stamps"));
+    writer.write_events({{0, get_time_ns(3.5)}, {1, get_time_ns(100.5)}, {2, get_time_ns(150)}});
+    writer.finish_series();
+  }
+  publish_repeatedly(200);
+  remove(get_path("feed.stamps"));
+  publish_repeatedly(29 * kDaySeconds);
+  EXPECT_EQ(list_interval(get_second(3)).ranges.size(), 1U);
+  EXPECT_THAT(list_interval(get_second(100)).ranges, IsEmpty());
+  publish_repeatedly(31 * kDaySeconds);
+  EXPECT_THAT(list_interval(get_second(3)).ranges, IsEmpty());
+}
+
 TEST_F(LossTest, FailedSyncStopsTheWatermarkAndIsAGap) {
   auto writer = std::make_unique<ManualWriter>(get_path("feed.stamps"));
   write_seconds(*writer, 0, 2);

@@ -224,8 +224,33 @@ TEST_F(EventTimeTest, EventsAfterADiscontinuityWaitForTheNextEstimate) {
   EXPECT_FALSE(converter.awaits_estimate(&follower));
 }
 
-TEST_F(EventTimeTest, FlushBeforeTheNextEstimateOmitsAFreeze) {
-  constexpr std::int64_t kFreezeNs = 200'000'000'000;
+constexpr std::int64_t kFreezeNs = 200'000'000'000;
+
+TEST_F(EventTimeTest, FlushAfterAFreezeWaitsForTheNextEstimate) {
+  create_page();
+  publish_bound(100'000);
+  writer.append_event(clock, 0);
+  ASSERT_FALSE(writer.flush_file());
+  const auto start_time = std::chrono::steady_clock::now();
+  page->get_writer().end_estimate();
+  std::this_thread::sleep_for(2ms);  // A segment starts up to 1 ms after its publication.
+  writer.append_event(clock, 1);
+  const std::int64_t true_time_ns = read_true_time_ns() + kFreezeNs;
+  std::thread flusher([this] { EXPECT_FALSE(writer.flush_file()); });
+  std::this_thread::sleep_for(100ms);
+  const std::uint64_t counter = clock.read_counter();
+  page->get_writer().publish(
+      make_test_publication(counter, page->get_true_time_ns(counter) + kFreezeNs));
+  const bool is_within_timeout = std::chrono::steady_clock::now() - start_time < 4s;
+  flusher.join();
+  const RecordedEvent event = close_and_decode().events.at(1);
+  if (!is_within_timeout) {
+    GTEST_SKIP() << "the test was paused for the writer's timeout";
+  }
+  EXPECT_LT(std::abs(true_time_ns - event.stamp.time_ns), kFreezeNs / 2);
+}
+
+TEST_F(EventTimeTest, EventOmitsAFreezeIfNoEstimateFollowsWithinTheTimeout) {
   create_page();
   publish_bound(100'000);
   writer.append_event(clock, 0);
@@ -237,7 +262,7 @@ TEST_F(EventTimeTest, FlushBeforeTheNextEstimateOmitsAFreeze) {
   const RecordedEvent event = close_and_decode().events.at(1);
   EXPECT_FALSE(has_interval(event.kind));
   EXPECT_OPEN_BUG(true_time_ns - event.stamp.time_ns, testing::Lt(kFreezeNs / 2),
-                  testing::Lt(2 * kFreezeNs), "journal/writer-files.md");
+                  testing::Lt(2 * kFreezeNs), "journal/bug-flush-dates-events-before-freeze.md");
 }
 
 TEST_F(EventTimeTest, ValuesOfThePreviousCounterKeepTheirEstimateAfterAChangeOfCounter) {

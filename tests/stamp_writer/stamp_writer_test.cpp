@@ -7,8 +7,9 @@
 #include <set>
 
 #include "stamp_writer/event_buffer.h"
+#include "stamp_writer/sidecar_files.h"
 #include "stamp_writer/writer_fixture.h"
-#include "support/open_bug.h"
+#include "stamp_writer/writer_registration.h"
 
 namespace curlew {
 namespace {
@@ -118,17 +119,23 @@ TEST_F(StampWriterTest, CountsRefusedEventsWithOneIdentifierWithoutAFurtherCall)
   EXPECT_EQ(writer.close_file(), std::errc::no_buffer_space);
 }
 
-TEST_F(StampWriterTest, CountsTheLastRefusedStampOnlyAtTheNextCall) {
+TEST_F(StampWriterTest, RecordsTheLastRefusedStampUntilItIsRetried) {
+  create_directory(directory.get_path() / kIndexDirectoryName);
   ASSERT_FALSE(writer.create_file(path, {.buffer_event_count = 1, .refuses_when_full = true}));
-  for (std::int64_t time_ns = 1; !append_time(time_ns); ++time_ns) {
+  const auto is_refusal_pending = [this] {
+    const auto record = find_writer_record(directory.get_path(), decode_path(path).header);
+    return record && record->has_flag(stamp_format::WriterRecord::kHasPendingRefusal);
+  };
+  std::int64_t time_ns = 1;
+  while (!append_time(time_ns)) {
+    ++time_ns;
   }
-  ASSERT_TRUE(wait_until([&] {
-    const DecodedFile file = decode_path(path);
-    return !file.events.empty() && file.blocks.back().header.synced_size != 0;
-  }));
-  EXPECT_OPEN_BUG(decode_path(path).blocks.back().header.totals.refused_event_count,
-                  testing::Eq(1U), testing::Eq(0U), "journal/host-completeness.md");
-  EXPECT_EQ(writer.close_file(), std::errc::no_buffer_space);
+  EXPECT_TRUE(wait_until(is_refusal_pending));
+  ASSERT_FALSE(writer.flush_file());
+  ASSERT_FALSE(append_time(time_ns));
+  ASSERT_FALSE(writer.flush_file());
+  EXPECT_FALSE(is_refusal_pending());
+  EXPECT_FALSE(writer.close_file());
 }
 
 TEST_F(StampWriterTest, StaysInItsDirectoryWhenThePathNamesAnother) {

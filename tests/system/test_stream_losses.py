@@ -191,3 +191,65 @@ def test_publisher_continues_the_index_and_the_writers_of_release_0_6_0(
     expected = [str(stream.start_ns + second * SECOND_NS) for second in range(1, 7)]
     assert list_event_times(result.stdout) == [*expected, ""]
     assert len(list(directory.glob(".placement.*"))) == 1
+
+
+REFUSING_WRITER_SCRIPT = """
+import contextlib, curlew, os, signal, sys
+clock = curlew.Clock(sys.argv[1])
+writer = curlew.StampWriter(sys.argv[2], buffer_event_count=1, refuses_when_full=True)
+with contextlib.suppress(OSError):
+    while True:
+        writer.append_event(clock, 7, clock.read_counter())
+writer.flush()
+os.kill(os.getpid(), signal.SIGKILL)
+"""
+
+
+def test_kill_after_a_refusal_is_a_gap(stream: DirectoryStream) -> None:
+    start_idle_stream(stream)
+    arguments = [stream.runtime_directory, stream.directory / "a/feed.stamps"]
+    environment = {**os.environ, "PYTHONPATH": str(Path(curlew.__file__).parents[1])}
+    result = run_program(sys.executable, "-Bc", REFUSING_WRITER_SCRIPT, *arguments, env=environment)
+    assert result.returncode == -signal.SIGKILL, result.stderr
+    wait_until(lambda: follow_to_the_present(stream).returncode == 1, "the gap")
+
+
+def test_late_event_that_is_deleted_before_a_merger_lists_it_is_a_gap(
+    stream: DirectoryStream,
+) -> None:
+    def list_pages() -> set[str]:
+        return {path.name for path in stream.directory.glob("a/curlew-index/page.*")}
+
+    # The publisher examines the pages in order, and keeps the last one.
+    stream.start_ns = (stream.start_ns // (30 * SECOND_NS) - 4) * 30 * SECOND_NS
+    late_ns, control_ns = stream.start_ns + 3_200_000_000, stream.start_ns + 40 * SECOND_NS
+    stream.write_file("a/control.stamps", [control_ns, control_ns + 30 * SECOND_NS])
+    start_idle_stream(stream)
+    for name in ("merger0", "merger1"):
+        stream.kill_process(name)
+    stream.write_file("a/late.stamps", [late_ns])
+    wait_until(lambda: len(list_pages()) == 3, "the pages")
+    for name in ("late", "control"):
+        (stream.directory / f"a/{name}.stamps").unlink()
+    control_page = f"page.{control_ns // (30 * SECOND_NS)}"
+    wait_until(lambda: control_page not in list_pages(), "the pruning")
+    stream.start_mergers()
+    wait_until(lambda: stream.run_follow().returncode == 1, "the gap")
+
+
+def test_writer_in_a_replaced_directory_is_a_gap_until_its_files_are_moved(
+    stream: DirectoryStream,
+) -> None:
+    start_idle_stream(stream)
+    path, old_path = stream.directory / "a", stream.directory / "old"
+    time_ns = stream.start_ns + 3_200_000_000
+    with curlew.StampWriter(path / "feed.stamps") as writer:
+        stream.kill_process("a")
+        path.rename(old_path)
+        path.mkdir()
+        (old_path / "curlew-index").rename(path / "curlew-index")
+        writer.append_stamp(curlew.Stamp(time_ns, time_ns - 9, time_ns + 9), 0)
+    stream.start_publishers("a")
+    wait_until(lambda: stream.run_follow().returncode == 1, "the gap")
+    (old_path / "feed.stamps").rename(path / "feed.stamps")
+    stream.wait_for_output(stream.merge_files())
