@@ -1,5 +1,9 @@
 # Assumes a scrape job with the name "curlew", a scrape interval of at most 15 s, and a label
 # "site", from each target or from curlewd.toml. Without that label, the fleet counts as one site.
+#
+# If a target has its own label "server", Prometheus renames the time server's to "exported_server".
+# Each rule that groups by server restores it with label_replace(). After a count, the label
+# "target_server" keeps the series distinct meanwhile.
 groups:
   # These read series of every host, so they run only once for each scrape.
   - name: curlew-counts
@@ -13,11 +17,17 @@ groups:
         expr: site:curlew_hosts:count == 1 or clamp_min(site:curlew_hosts:count / 100, 2)
 
       - record: site_server:curlew_pollers:count
-        expr: count by (site, server) (curlew_server_kind)
+        expr: |
+          sum by (site, server) (label_replace(label_replace(
+            count by (site, server, exported_server) (curlew_server_kind),
+            "target_server", "$1", "server", "(.+)"), "server", "$1", "exported_server", "(.+)"))
 
       # Unlike the previous count, this one includes hosts with release 0.5.0 or earlier.
       - record: site_server:curlew_paths:count
-        expr: count by (site, server) (curlew_server_disagrees)
+        expr: |
+          sum by (site, server) (label_replace(label_replace(
+            count by (site, server, exported_server) (curlew_server_disagrees),
+            "target_server", "$1", "server", "(.+)"), "server", "$1", "exported_server", "(.+)"))
 
       - record: site:curlew_rebooted_hosts:count
         expr: count by (site) (curlew_host_uptime_seconds < 600)
@@ -30,10 +40,16 @@ groups:
     interval: 15s
     rules:
       - record: site_server:curlew_faults:count
-        expr: count by (site, server, fault, direction) (curlew_server_fault_age_seconds)
+        expr: |
+          sum by (site, server, fault, direction) (label_replace(label_replace(
+            count by (site, server, exported_server, fault, direction) (
+              curlew_server_fault_age_seconds),
+            "target_server", "$1", "server", "(.+)"), "server", "$1", "exported_server", "(.+)"))
 
       - record: site_server:curlew_delay_increase_seconds:avg
-        expr: avg by (site, server, fault, direction) (curlew_server_delay_increase_seconds)
+        expr: |
+          avg by (site, server, fault, direction) (label_replace(
+            curlew_server_delay_increase_seconds, "server", "$1", "exported_server", "(.+)"))
 
   # One alert for each cause, with the names and the thresholds of curlewctl fleet. inhibit.yml lets
   # Alertmanager mute the alerts about their effects. "for" spans one scrape of every host.
@@ -185,8 +201,10 @@ groups:
         annotations:
           summary: >-
             The bound exceeds the tolerance on {{ $value }} hosts.
-            {{- range printf `topk(1, count by (cause, server) (curlew_bound_cause_seconds{site=%q}
-            and ignoring (cause, server) curlew_error_bound_seconds > curlew_tolerance_seconds))`
+            {{- range printf `topk(1, count by (cause, server) (label_replace(
+            curlew_bound_cause_seconds{site=%q} and ignoring (cause, server, exported_server)
+            curlew_error_bound_seconds > curlew_tolerance_seconds,
+            "server", "$1", "exported_server", "(.+)")))`
             $labels.site | query }}
             The most common cause is {{ .Labels.cause }}, with server {{ .Labels.server }}.
             {{- end }} See curlewctl status.
@@ -217,29 +235,32 @@ groups:
 
       - alert: CurlewServerUnreachable
         expr: |
-          count by (server, site) (
+          count by (server, site) (label_replace(
             curlew_server_verdict{verdict="silent"}
             and curlew_server_verdict{verdict="silent"} offset 5s
             and curlew_server_verdict{verdict="silent"} offset 10s
-            and curlew_server_verdict{verdict="silent"} offset 15s)
+            and curlew_server_verdict{verdict="silent"} offset 15s,
+            "server", "$1", "exported_server", "(.+)"))
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.server }} does not answer {{ $value }} hosts."}
 
       # An outlier's verdict takes 30 s. Agreement among most hosts of a site replaces that wait.
       - alert: CurlewServerWrong
         expr: |
-          count by (server, site) (
+          count by (server, site) (label_replace(
             curlew_server_verdict{verdict=~"falseticker|self_contradictory|outlier"}
             and ignoring (verdict)
               curlew_server_verdict{verdict=~"falseticker|self_contradictory|outlier"} offset 5s
             and ignoring (verdict)
               curlew_server_verdict{verdict=~"falseticker|self_contradictory|outlier"} offset 10s
             and ignoring (verdict)
-              curlew_server_verdict{verdict=~"falseticker|self_contradictory|outlier"} offset 15s)
-          or count by (server, site) (
+              curlew_server_verdict{verdict=~"falseticker|self_contradictory|outlier"} offset 15s,
+            "server", "$1", "exported_server", "(.+)"))
+          or count by (server, site) (label_replace(
             path:curlew_disagreement:active and path:curlew_disagreement:active offset 5s
             and path:curlew_disagreement:active offset 10s
-            and path:curlew_disagreement:active offset 15s)
+            and path:curlew_disagreement:active offset 15s,
+            "server", "$1", "exported_server", "(.+)"))
           > site_server:curlew_paths:count / 2 > 1
         labels: {severity: warning}
         annotations:
@@ -247,11 +268,12 @@ groups:
 
       - alert: CurlewServerRejected
         expr: |
-          count by (server, site, verdict) (
+          count by (server, site, verdict) (label_replace(
             curlew_server_verdict{verdict!~"accepted|silent|falseticker|self_contradictory|outlier"}
             and ignoring (verdict) curlew_server_verdict{verdict!="accepted"} offset 5s
             and ignoring (verdict) curlew_server_verdict{verdict!="accepted"} offset 10s
-            and curlew_server_verdict{verdict!="accepted"} offset 15s)
+            and curlew_server_verdict{verdict!="accepted"} offset 15s,
+            "server", "$1", "exported_server", "(.+)"))
         labels: {severity: warning}
         annotations:
           summary: >-
@@ -263,14 +285,16 @@ groups:
     rules:
       - record: path:curlew_longer_route:seconds
         expr: |
-          curlew_server_route_excess_seconds > ignoring (server) group_left curlew_tolerance_seconds
+          curlew_server_route_excess_seconds
+          > ignoring (server, exported_server) group_left curlew_tolerance_seconds
 
       - alert: CurlewRouteLonger
         expr: |
-          count by (server, site) (
+          count by (server, site) (label_replace(
             path:curlew_longer_route:seconds and path:curlew_longer_route:seconds offset 5s
             and path:curlew_longer_route:seconds offset 10s
-            and path:curlew_longer_route:seconds offset 15s)
+            and path:curlew_longer_route:seconds offset 15s,
+            "server", "$1", "exported_server", "(.+)"))
         labels: {severity: warning}
         annotations:
           summary: >-
@@ -282,13 +306,17 @@ groups:
     interval: 15s
     rules:
       - alert: CurlewDeclarationDisproved
-        expr: count by (server, site) (curlew_server_declaration_disproved == 1)
+        expr: |
+          count by (server, site) (label_replace(
+            curlew_server_declaration_disproved == 1, "server", "$1", "exported_server", "(.+)"))
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} hosts measured less than the min_delay of {{ $labels.server }}."
 
       - alert: CurlewDeclarationSuspect
-        expr: count by (server, site) (curlew_server_declaration_suspect == 1)
+        expr: |
+          count by (server, site) (label_replace(
+            curlew_server_declaration_suspect == 1, "server", "$1", "exported_server", "(.+)"))
         labels: {severity: warning}
         annotations:
           summary: >-

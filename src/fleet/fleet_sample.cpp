@@ -190,9 +190,13 @@ class ObservationBuilder {
 }  // namespace
 
 void FleetLabels::set_label(std::string_view name, std::string value) {
+  // Prometheus renames the exporter's label if the target has one of the same name.
+  if (name == "exported_server" || (name == "server" && server.empty())) {
+    server = std::move(value);
+    return;
+  }
   for (const auto& [known_name, member] : {std::pair{"instance", &instance},
                                            {"site", &site},
-                                           {"server", &server},
                                            {"fault", &fault},
                                            {"direction", &direction},
                                            {"limit", &limit}}) {

@@ -361,6 +361,31 @@ def test_hosts_without_fresh_metrics_are_unreachable(tmp_path: Path) -> None:
         assert 'several series of curlew_daemon_up have the label instance="a0"' in result.stderr
 
 
+def test_label_server_of_a_target_does_not_name_a_time_server(tmp_path: Path) -> None:
+    start_time = int(time.time()) // 7200 * 7200 - 6 * 3600
+    all_series = []
+    for index in range(3):
+        labels = f'job="curlew",instance="a{index}",site="a",server="machine{index}"'
+        all_series += [
+            f"up{{{labels}}} 1",
+            f"curlew_daemon_up{{{labels}}} 1",
+            f'curlew_server_kind{{{labels},exported_server="alive"}} 1',
+            f'curlew_server_kind{{{labels},exported_server="dead"}} 1',
+            f'curlew_server_fault_age_seconds{{{labels},exported_server="dead",fault="silence"}}'
+            " 90",
+        ]
+    lines = [f"{series} {start_time}\n" for series in sorted(all_series)]
+    (tmp_path / "series.txt").write_text("".join(lines) + "# EOF\n")
+    run_promtool(
+        "tsdb", "create-blocks-from", "openmetrics", tmp_path / "series.txt", tmp_path / "data"
+    )
+    with start_prometheus(tmp_path, {}, has_rules=False) as prometheus:
+        instant = time.strftime("%FT%TZ", time.gmtime(start_time + 1))
+        report = read_fleet_report(f"--prometheus={prometheus.url}", f"--at={instant}")
+    incidents = [(incident["cause"], incident["servers"]) for incident in report["incidents"]]
+    assert incidents == [("dead_server", ["dead"])]
+
+
 @pytest.mark.parametrize(
     "arguments",
     [

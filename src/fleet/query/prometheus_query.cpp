@@ -30,7 +30,7 @@ using MetricExpression = std::pair<FleetMetric, std::string_view>;
 
 constexpr auto kFleetExpressions = std::to_array<MetricExpression>({
     {FleetMetric::kHostCount, "count by (site) (curlew_daemon_up{0})"},
-    {FleetMetric::kPollerCount, "count by (site, server) (curlew_server_kind{0})"},
+    {FleetMetric::kPollerCount, "count by (site, server, exported_server) (curlew_server_kind{0})"},
     {FleetMetric::kWideBoundCount,
      "count(curlew_error_bound_seconds{0} < +Inf > curlew_tolerance_seconds{0})"},
     {FleetMetric::kOutdatedCount,
