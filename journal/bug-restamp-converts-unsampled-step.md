@@ -1,8 +1,8 @@
 # `restamp` and `merge` convert to the wrong instant after an unsampled step back
 
-**Status:** Closed for a restart under systemd, and a limit for a step that is undone at once or while the service is stopped; see [the redesign](audit-evidence.md). The rest describes 0.5.0.
+**Status:** Fixed for every step that leaves a record, by [counting the steps](measured-clock-steps.md), which also lists what remains. [Captures on TAI](bug-capture-leaves-tai.md) have their own entry. The rest describes 0.5.0 and 0.6.0.
 
-**A second attempt** at those two found no rule that spares a healthy host. `test_unsampled_step_shows_only_in_the_order_of_a_capture` tests the limit.
+**A second attempt** at those two found no rule that spares a healthy host. `test_exactly_undone_step_in_a_stop_shows_only_in_the_order_of_a_capture` tests the limit.
 
 | Option | Why not |
 | --- | --- |

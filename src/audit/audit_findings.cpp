@@ -14,20 +14,36 @@ std::vector<AuditFinding> make_findings(const FleetReport& report) {
   };
   const std::string_view period =
       report.is_period_stated ? "for the whole period" : "throughout their own records";
+  const std::size_t damaged_count =
+      std::ranges::count_if(report.hosts, &AuditedHost::has_damaged_end);
   std::vector<AuditFinding> findings;
   if (const std::size_t count = report.totals.failed_host_count; count != 0) {
-    findings.push_back({false, fmt::format("Failed: {} cannot show a bound within {} {}.",
-                                           format_hosts(count), tolerance, period)});
+    findings.push_back(
+        {false, fmt::format("Failed: {} cannot show a bound within {} {}. The worst is {}.",
+                            format_hosts(count), tolerance, period,
+                            report.hosts[report.totals.worst_host_index].get_label())});
     const std::size_t refined_count = report.totals.refined_failed_host_count;
     findings.push_back(
-        {refined_count == 0 && report.untraceable_host_count == 0,
+        {refined_count == 0 && report.untraceable_host_count == 0 && damaged_count == 0,
          refined_count == 0
              ? fmt::format("With refined bounds, {} stayed within {} {}.", hosts, tolerance, period)
              : fmt::format("With refined bounds, {} still cannot show it.",
                            format_hosts(refined_count))});
-  } else if (report.untraceable_host_count == 0) {
+  } else if (report.untraceable_host_count == 0 && damaged_count == 0) {
     findings.push_back(
         {true, fmt::format("Passed: {} stayed within {} {}.", hosts, tolerance, period)});
+  } else {
+    findings.push_back(
+        {false, fmt::format("Not passed: {} stayed within {} of the servers' time {}, but {}.",
+                            hosts, tolerance, period,
+                            damaged_count != 0 ? "a history is damaged"
+                                               : "that time is not traceable to UTC")});
+  }
+  if (damaged_count != 0) {
+    findings.push_back(
+        {false,
+         fmt::format("Damaged history: on {}, unreadable records may contradict earlier answers.",
+                     format_hosts(damaged_count))});
   }
   if (!report.is_period_stated) {
     findings.push_back({false,
@@ -52,9 +68,8 @@ std::vector<AuditFinding> make_findings(const FleetReport& report) {
                                            format_hosts(count), tolerance)});
   } else {
     findings.push_back(
-        {report.untraceable_host_count == 0,
-         fmt::format("System clock: it stayed within {} of the servers' time on every host.",
-                     tolerance)});
+        {true, fmt::format("System clock: it stayed within {} of the servers' time on every host.",
+                           tolerance)});
   }
   return findings;
 }

@@ -20,7 +20,8 @@ body { max-width: 80rem; margin: 1.5rem auto; padding: 0 1rem; color: #111; back
 h2 { margin: 1.5em 0 0.4em; font-size: 1.25em; break-after: avoid; }
 p { margin: 0.4em 0; }
 h2 + p { max-width: 60em; break-after: avoid; }
-.verdict { padding: 0.5em 0.8em; border: 2px solid; font-size: 1.2em; font-weight: bold; }
+.verdict { padding: 0.5em 0.8em; border: 2px solid; font-size: 1.2em; font-weight: bold;
+           overflow-wrap: anywhere; }
 .passed { color: #0b5a26; }
 .failed { color: #9c1010; }
 table { border-collapse: collapse; font-variant-numeric: tabular-nums; }
@@ -76,7 +77,7 @@ false, as after a frozen virtual machine. These answers may be wrong.</dd></div>
 <div><dt>No record</dt><dd>The machine was off or frozen, or its history is missing.</dd></div>
 <div><dt>System clock</dt><dd>The operating system's clock, which applications read unless they use
 Curlew. Its error is at most its offset plus the bound, sampled once a second. It is graded against the
-same tolerance, and does not decide whether a host passes.</dd></div>
+same tolerance, and time without a sample, as in a pause of the daemon, fails. It does not decide whether a host passes.</dd></div>
 <div><dt>System clock offset</dt><dd>The range of Curlew's time minus the system clock.</dd></div>
 </dl>
 )";

@@ -22,9 +22,7 @@ void ClockStepIndex::add_block(const HistoryBlock& block) {
   is_interrupted_ = is_interrupted_ || is_reboot ||
                     (!block.spans.empty() && block.spans.front().begin_counter != end_counter_);
   end_counter_ = block.end_counter;
-  if (is_reboot) {
-    downtime_samples_.reset();
-  }
+  unmeasured_steps_.add_block(block, is_interrupted_);
   for (const ClockSample& sample : block.clock_samples) {
     const bool is_first = !last_sample_;
     const ClockSample previous = std::exchange(last_sample_, sample).value_or(sample);
@@ -35,13 +33,7 @@ void ClockStepIndex::add_block(const HistoryBlock& block) {
     if (is_backward && !is_reboot) {
       backward_steps_.push_back({from_ns, sample.system_time_ns - elapsed_ns});
     }
-    if (is_interrupted_ && !is_reboot && !is_first) {
-      downtime_samples_ = {previous, sample};
-    }
     // Two equal samples are the kernel's report of a step.
-    if (sample == previous && is_undone_in_downtime(sample)) {
-      undone_step_boot_id_ = boot_id_;
-    }
     if (std::exchange(is_interrupted_, false) || is_backward || sample == previous) {
       unobserved_end_ns_ = std::max({unobserved_end_ns_, from_ns, sample.system_time_ns});
       if (!is_first) {
@@ -50,20 +42,6 @@ void ClockStepIndex::add_block(const HistoryBlock& block) {
       }
     }
   }
-}
-
-bool ClockStepIndex::is_undone_in_downtime(const ClockSample& sample) const {
-  // A new daemon reads its timer within this time.
-  constexpr std::int64_t kMaxReportDelayNs = Duration{std::chrono::seconds{1}}.count();
-  if (!downtime_samples_) {
-    return false;
-  }
-  const auto& [before, after] = *downtime_samples_;
-  const auto get_offset_ns = [](const ClockSample& reading) {
-    return reading.system_time_ns - reading.monotonic_time_ns;
-  };
-  return sample.monotonic_time_ns - after.monotonic_time_ns <= kMaxReportDelayNs &&
-         std::abs(get_offset_ns(sample) - get_offset_ns(before)) <= kMaxPacketDisorderNs;
 }
 
 bool ClockStepIndex::may_hide_backward_step(std::int64_t preceding_ns, std::int64_t time_ns) const {

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "audit/unmeasured_step_finder.h"
 #include "history/history_block.h"
 
 namespace curlew {
@@ -20,14 +21,14 @@ class ClockStepIndex {
   /// `preceding_ns` is from CaptureProgress, and `following_ns` from CaptureReversals.
   [[nodiscard]] bool may_hide_step(std::int64_t preceding_ns, std::int64_t time_ns,
                                    std::int64_t following_ns) const {
-    return undone_step_boot_id_.has_value() || may_hide_backward_step(preceding_ns, time_ns) ||
+    return get_unmeasured_step_boot_id().has_value() ||
+           may_hide_backward_step(preceding_ns, time_ns) ||
            may_hide_forward_step(time_ns, following_ns);
   }
 
-  /// Returns a boot in which the clock was set and set back while no daemon ran. It may then have
-  /// shown any time.
-  [[nodiscard]] const std::optional<std::string>& get_undone_step_boot_id() const {
-    return undone_step_boot_id_;
+  /// As UnmeasuredStepFinder::get_boot_id().
+  [[nodiscard]] const std::optional<std::string>& get_unmeasured_step_boot_id() const {
+    return unmeasured_steps_.get_boot_id();
   }
 
   /// If this returns false, `following_ns` does not affect may_hide_step().
@@ -46,10 +47,6 @@ class ClockStepIndex {
   [[nodiscard]] bool is_sampled_step(std::int64_t from_ns, std::int64_t to_ns) const;
 
  private:
-  /// Returns whether the step that was reported before `sample` is one from the last downtime, and
-  /// the clock is back where it would be without it.
-  [[nodiscard]] bool is_undone_in_downtime(const ClockSample& sample) const;
-
   /// The samples show that the clock went from at most `from_ns` to at least `to_ns`.
   struct BackwardStep {
     std::int64_t from_ns = 0;
@@ -64,9 +61,7 @@ class ClockStepIndex {
   std::string boot_id_;
   CounterTicks end_counter_ = 0;
   std::optional<ClockSample> last_sample_;
-  /// The samples on both sides of the last downtime in this boot.
-  std::optional<std::pair<ClockSample, ClockSample>> downtime_samples_;
-  std::optional<std::string> undone_step_boot_id_;
+  UnmeasuredStepFinder unmeasured_steps_;
   bool is_interrupted_ = false;  ///< Whether the daemon stopped after `last_sample_`.
 };
 

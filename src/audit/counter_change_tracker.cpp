@@ -72,14 +72,17 @@ void CounterChangeTracker::extend_interval(const HistoryBlock& block, const Segm
   const double counted_ns =
       subtract_counters(end_counter_, before.counter.latest) * old_ns_per_tick +
       subtract_counters(after.counter.earliest, begin_counter) * new_ns_per_tick;
-  // A step moves only the system clock, and another time namespace only CLOCK_MONOTONIC.
-  const double sampled_ns = std::max(counted_ns, std::min(monotonic_ns, system_ns));
   const double bracket_ns = static_cast<double>(before.counter.get_width()) * old_ns_per_tick +
                             static_cast<double>(after.counter.get_width()) * new_ns_per_tick;
+  // The system clock may follow a step of the servers, so it cannot excuse one. Only another time
+  // namespace makes CLOCK_MONOTONIC advance less than the counters.
+  const bool is_other_namespace =
+      monotonic_ns < counted_ns * (1 - kMaxShorteningFraction) - bracket_ns;
+  const double sampled_ns = std::max(counted_ns, monotonic_ns);
   interval_->elapsed_ns += old_run_ns + sampled_ns;
   interval_->uncertainty_ns +=
       bracket_ns + kMaxUncalibratedRateError * (sampled_ns + (has_answered ? 0 : old_run_ns));
-  interval_->is_lower_limit |= std::abs(monotonic_ns - system_ns) > interval_->uncertainty_ns;
+  interval_->is_lower_limit |= is_other_namespace;
   interval_end_counter_ = after.counter.earliest;
 }
 

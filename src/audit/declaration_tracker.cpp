@@ -74,6 +74,7 @@ std::vector<Period> DeclarationTracker::add_block(const HistoryBlock& block,
       trusted_use_indexes_.push_back(use_index);
     }
   }
+  add_outvoted_servers(block, period);
   const std::size_t overlap_count = overlaps.size();
   std::erase_if(interrupted_uses_, [&](InterruptedUse& interrupted) {
     return check_interrupted_use(interrupted, block, period, overlaps);
@@ -125,6 +126,21 @@ std::size_t DeclarationTracker::record_use(const ServerRecord& server, const His
   use->period = use->period.extend_over(period);
   use->last_block_number = block_count_;
   return uses_.rend() - use - 1;
+}
+
+void DeclarationTracker::add_outvoted_servers(const HistoryBlock& block, const Period& period) {
+  for (std::size_t index = 0; !trusted_use_indexes_.empty() && index < block.servers.size();
+       ++index) {
+    if (has_wrong_verdict(block, index)) [[unlikely]] {
+      const ServerRecord& server = block.servers[index];
+      const std::size_t vote_index = find_vote(server, block.servers);
+      PeriodSet& periods = vote_index < uses_.size()
+                               ? liar_periods_[vote_index]
+                               : liar_periods_[server.group.empty() ? "server " + server.name
+                                                                    : "group " + server.group];
+      periods.add_period({period.begin - kTransitionDuration, period.end + kLiarWindow});
+    }
+  }
 }
 
 std::size_t DeclarationTracker::find_vote(const ServerRecord& server,

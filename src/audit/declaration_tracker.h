@@ -1,10 +1,12 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <map>
 #include <optional>
 #include <string>
 #include <utility>
+#include <variant>
 #include <vector>
 
 #include "audit/period_set.h"
@@ -40,7 +42,17 @@ struct RecordedUse {
   return server.declarations.min_delays.forward + server.declarations.min_delays.reverse;
 }
 
-/// Finds the periods in which a host relied on more false declarations than it tolerates liars.
+/// Returns whether the host found the time of that server to be wrong.
+[[nodiscard]] inline bool has_wrong_verdict(const HistoryBlock& block, std::size_t server_index) {
+  return std::ranges::any_of(block.statuses, [server_index](const StatusRecord& status) {
+    return server_index < status.verdicts.size() &&
+           (status.verdicts[server_index] == ServerVerdict::kFalseticker ||
+            status.verdicts[server_index] == ServerVerdict::kSelfContradictory);
+  });
+}
+
+/// Finds the periods in which a host relied on a false declaration, and had more of those and of
+/// outvoted servers than it tolerates liars.
 ///
 /// A disproof applies to every declaration of its path that was at least as large, or larger than
 /// the round trip at the disproof. It reaches back to the first use, because a route that gets
@@ -90,6 +102,7 @@ class DeclarationTracker {
   /// Returns the index in `uses_` of the use that `server` continues, or else of a new one.
   std::size_t record_use(const ServerRecord& server, const HistoryBlock& block,
                          const Period& period);
+  void add_outvoted_servers(const HistoryBlock& block, const Period& period);
   /// Returns the vote of an earlier use of the same group or path, or else a new one.
   [[nodiscard]] std::size_t find_vote(const ServerRecord& server,
                                       std::span<const ServerRecord> current_servers) const;
@@ -116,8 +129,8 @@ class DeclarationTracker {
   /// Those of the last block.
   std::vector<std::size_t> trusted_use_indexes_;
   std::vector<ServerRecord> disproved_servers_;
-  /// When each vote counts as a liar.
-  std::map<std::size_t, PeriodSet> liar_periods_;
+  /// When each vote counts as a liar, by its `vote_index`, or by its name if it has no use.
+  std::map<std::variant<std::size_t, std::string>, PeriodSet> liar_periods_;
 };
 
 }  // namespace curlew

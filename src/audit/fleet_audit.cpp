@@ -51,7 +51,8 @@ std::vector<Result<AuditedHost>> audit_hosts(std::span<const HostDirectories> ho
   RelayEvidence relay_evidence;
   const auto audit_again = [&](std::size_t index, HostEvidence* new_evidence) {
     ExternalEvidence external = fleet_evidence.find_external_evidence(evidence[index]);
-    external.relayed_periods = relay_evidence.find_doubted_periods(evidence[index].source_uses);
+    external.relayed_periods = relay_evidence.find_doubted_periods(
+        fleet_evidence.mark_false_declarations(evidence[index].source_uses));
     if (!external.is_empty()) {
       results[index] =
           audit_host(hosts[index], settings, external, new_evidence).map(summarize_report);

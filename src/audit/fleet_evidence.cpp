@@ -262,6 +262,14 @@ void FleetEvidence::regrade_own_steps(const HostEvidence& host, ExternalEvidence
   }
 }
 
+std::vector<SourceUse> FleetEvidence::mark_false_declarations(std::vector<SourceUse> uses) const {
+  for (SourceUse& use : uses) {
+    use.has_false_declaration |=
+        disproved_declarations_.contains({use.address, use.trusted_round_trip});
+  }
+  return uses;
+}
+
 ExternalEvidence FleetEvidence::find_external_evidence(const HostEvidence& host) const {
   ExternalEvidence evidence;
   regrade_own_steps(host, evidence);

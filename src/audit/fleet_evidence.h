@@ -87,6 +87,9 @@ class FleetEvidence {
   /// `host` is an element of the constructor's `hosts`.
   [[nodiscard]] ExternalEvidence find_external_evidence(const HostEvidence& host) const;
 
+  /// Returns `uses` with SourceUse::has_false_declaration.
+  [[nodiscard]] std::vector<SourceUse> mark_false_declarations(std::vector<SourceUse> uses) const;
+
  private:
   struct RecordedStep {
     const HostEvidence* host;

@@ -75,6 +75,8 @@ Result<IndexedHistory> IndexedHistory::index_files(
   IndexedHistory history(std::move(selection), files);
   const bool has_counters = history.get_value_kind() == ValueKind::kCounter;
   BootList boots;
+  // Includes those that are only evidence. A value of one must not convert in another boot.
+  BootList all_boots;
   std::map<std::string, MachineContradictions> finders_by_machine_id;
   const auto checkpoints = read_legacy_checkpoints(state_directories, history.defects_);
   const auto get_contradictions = [&](const std::string& machine_id) -> MachineContradictions& {
@@ -90,6 +92,7 @@ Result<IndexedHistory> IndexedHistory::index_files(
     if (!is_thinned) {
       boots.add_block(block);
     }
+    all_boots.add_block(block);
     get_contradictions(block.counter_identity.machine_id).add_block(block);
     if (!history.is_selected(block)) {
       return;
@@ -124,16 +127,17 @@ Result<IndexedHistory> IndexedHistory::index_files(
   history.defects_.insert(history.defects_.end(), defects.messages.begin(), defects.messages.end());
   if (const std::optional<std::string>& boot_id = history.selection_.boot_id;
       boot_id ? std::ranges::count(boots.normalized_ids, *boot_id) == 0
-              : has_counters && boots.normalized_ids.size() > 1) {
+              : has_counters && all_boots.normalized_ids.size() > 1) {
     return make_input_error(
         "--boot-id must name the boot in which the input was recorded; any other gives wrong "
         "times. The history has:{}",
         boots.text);
   }
-  if (const auto& boot_id = history.clock_steps_.get_undone_step_boot_id()) {
+  if (const auto& boot_id = history.clock_steps_.get_unmeasured_step_boot_id()) {
     history.defects_.push_back(
-        fmt::format("the system clock was set and set back during a restart of curlewd in boot {}, "
-                    "so any system time may be from that moment",
+        fmt::format("the system clock may have been set and set back between two samples in boot "
+                    "{}, so any system time may be from that moment; --boot-id converts the other "
+                    "boots",
                     *boot_id));
   }
   history.finder_ = get_contradictions(history.machine_id_).take_finder();

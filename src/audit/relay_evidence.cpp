@@ -31,14 +31,6 @@ std::optional<std::uint32_t> find_relay_tag(const ServerRecord& server) {
   return identity ? std::optional{identity->tag} : std::nullopt;
 }
 
-bool has_wrong_verdict(const HistoryBlock& block, std::size_t server_index) {
-  return std::ranges::any_of(block.statuses, [server_index](const StatusRecord& status) {
-    return server_index < status.verdicts.size() &&
-           (status.verdicts[server_index] == ServerVerdict::kFalseticker ||
-            status.verdicts[server_index] == ServerVerdict::kSelfContradictory);
-  });
-}
-
 /// Returns the times that are in more than `max_count` of the sets, and in `required_periods`.
 PeriodSet find_common_periods(const std::map<std::string, PeriodSet>& sets, std::size_t max_count,
                               const PeriodSet& required_periods) {
@@ -91,7 +83,8 @@ void RelayTracker::add_block(const HistoryBlock& block, const Period& period) {
     return;
   }
   const auto get_key = [](const SourceUse& use) {
-    return std::tie(use.vote, use.address, use.relay_tag, use.is_falseticker, use.liar_count);
+    return std::tie(use.vote, use.address, use.relay_tag, use.is_falseticker,
+                    use.trusted_round_trip, use.liar_count);
   };
   use_indexes_.resize(block.servers.size(), SIZE_MAX);
   for (std::size_t index = 0; index < block.servers.size(); ++index) {
@@ -100,6 +93,9 @@ void RelayTracker::add_block(const HistoryBlock& block, const Period& period) {
                   .address = server.address,
                   .relay_tag = find_relay_tag(server),
                   .is_falseticker = has_wrong_verdict(block, index),
+                  .trusted_round_trip = server.is_declaration_disproved
+                                            ? Duration{}
+                                            : get_declared_round_trip(server),
                   .liar_count = block.declarations->tolerated_liar_count,
                   .period = period};
     SourceUse* const last =
@@ -149,7 +145,7 @@ PeriodSet RelayEvidence::find_excess_faults(std::span<const SourceUse> uses,
       }
     };
     PeriodSet& vote_faults = faults_by_vote[use.vote];
-    if (use.is_falseticker) {
+    if (use.is_falseticker || (includes_declarations && use.has_false_declaration)) {
       add_fault(use.period, vote_faults);
     }
     if (const auto steps = steps_by_address_.find(use.address); steps != steps_by_address_.end()) {

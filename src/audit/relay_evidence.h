@@ -28,6 +28,10 @@ struct SourceUse {
   std::optional<std::uint32_t> relay_tag;
   /// Whether the host found its time to be wrong.
   bool is_falseticker = false;
+  /// The declared round trip, or zero if the host has disproved it.
+  Duration trusted_round_trip{};
+  /// Whether any host has disproved that, as FleetEvidence finds.
+  bool has_false_declaration = false;
   std::uint32_t liar_count = 0;
   Period period;
 };

@@ -5,6 +5,9 @@
 namespace curlew {
 namespace {
 
+/// The answers of replaced servers end within this time.
+constexpr double kMaxReloadDelayNs = 1.5e9;
+
 bool is_same_polled_path(const ServerRecord& server, const PolledPath& path) {
   return is_same_text(server.address, path.address) && is_same_text(server.group, path.group);
 }
@@ -14,8 +17,19 @@ bool is_accepted(const StatusRecord& status, std::size_t server_index) {
          status.verdicts[server_index] == ServerVerdict::kAccepted;
 }
 
-/// Returns whether `tenure` had fresh answers after the exchanges with earlier servers had expired.
-bool has_own_quorum(const ServerTenure& tenure) {
+/// Returns whether the servers of `tenure` had the time before `step`: they gave a fresh quorum at
+/// `fresh_time`, after the exchanges with earlier servers had expired.
+bool has_own_quorum(const ServerTenure& tenure, std::optional<UnixTime> fresh_time,
+                    const ServerStep& step) {
+  // An exchange that is longer than the step agrees with both times, for a while.
+  const bool is_step_visible = std::ranges::all_of(tenure.paths, [&step](const PolledPath& path) {
+    return to_nanoseconds(path.round_trip) < std::abs(step.size_ns);
+  });
+  if (is_step_visible && fresh_time > tenure.period.begin &&
+      to_nanoseconds(fresh_time.value_or(UnixTime{}) - tenure.period.begin) >
+          tenure.get_max_exchange_age_ns() + kMaxReloadDelayNs) {
+    return true;
+  }
   return std::ranges::any_of(tenure.stable_periods, [&tenure](const StablePeriod& stable) {
     return stable.period.end - kDetectionDelay > tenure.period.begin &&
            to_nanoseconds(stable.period.get_duration()) > tenure.get_max_exchange_age_ns();
@@ -50,6 +64,7 @@ void TenureTracker::update_tenure(const HistoryBlock& block) {
     tenure.paths.push_back({.address = server.address, .group = server.group});
   }
   tenure.servers.addresses.erase("");
+  fresh_time_.reset();
   is_stable_ = false;
 }
 
@@ -94,6 +109,7 @@ void TenureTracker::add_fresh_segment(const Segment& previous, const Segment& se
   double& max_fresh_ns = tenures_.back().max_fresh_ns;
   max_fresh_ns =
       std::max(max_fresh_ns, static_cast<double>(segment.fresh_ticks) * get_ns_per_tick(segment));
+  fresh_time_ = add_to_time(segment.target_time_ns, 0);
   const double elapsed_ns = get_elapsed_ns(previous, segment);
   if (previous.span_ticks == 0 || elapsed_ns > kMaxIntervalNs) {
     is_stable_ = false;
@@ -136,7 +152,7 @@ void TenureTracker::describe_step(ServerStep& step) {
        index > 1 && tenures_[index - 1].period.end + kLiarWindow >= quorum_.time; --index) {
     const ServerTenure& previous = tenures_[index - 1];
     for (const PolledPath& path : previous.paths) {
-      if (!path.address.empty() && !has_own_quorum(tenure) &&
+      if (!path.address.empty() && !has_own_quorum(tenure, quorum_.fresh_time, step) &&
           !path.rejected_periods.contains(previous.period.end - Duration{1})) {
         step.abandoned_votes[path.address] = path.get_vote_name();
       }

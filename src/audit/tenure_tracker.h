@@ -26,7 +26,9 @@ class TenureTracker {
   void end_stable_period(UnixTime doubt_begin);
 
   /// Marks the current servers as those before the next step. They proved `time`.
-  void mark_quorum(UnixTime time) { quorum_ = {tenures_.size() - 1, accepted_mask_, time}; }
+  void mark_quorum(UnixTime time) {
+    quorum_ = {tenures_.size() - 1, accepted_mask_, time, fresh_time_};
+  }
   /// Extends the interval of `step`, which is in the current block, back to the marked quorum, and
   /// adds its servers and the votes that the host accepted before it.
   void describe_step(ServerStep& step);
@@ -47,6 +49,7 @@ class TenureTracker {
     std::size_t tenure_index = 0;
     PathMask accepted_mask;
     UnixTime time;
+    std::optional<UnixTime> fresh_time;
   };
 
   void update_tenure(const HistoryBlock& block);
@@ -59,6 +62,8 @@ class TenureTracker {
   /// At the start of the current block.
   PathMask accepted_mask_;
   Quorum quorum_;
+  /// The start of the last segment with a fresh quorum in the last tenure.
+  std::optional<UnixTime> fresh_time_;
   std::uint64_t block_number_ = 0;
   /// For each block with a step, the addresses that were accepted at the end of the next block.
   std::map<std::uint64_t, std::set<std::string>> accepted_addresses_by_block_;

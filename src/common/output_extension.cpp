@@ -14,7 +14,7 @@ std::string get_lower_case_extension(const std::filesystem::path& path) {
 }
 
 std::string strip_compression_extension(const std::string& path) {
-  for (const std::string_view extension : {".gz", ".bz2", ".lz4", ".xz", ".zip", ".zst", ".zstd"}) {
+  for (const std::string_view extension : kCompressionExtensions) {
     if (path.ends_with(extension)) {
       return path.substr(0, path.size() - extension.size());
     }

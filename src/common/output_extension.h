@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <filesystem>
 #include <span>
 #include <string_view>
@@ -7,6 +8,9 @@
 #include "common/result.h"
 
 namespace curlew {
+
+inline constexpr auto kCompressionExtensions =
+    std::to_array<std::string_view>({".gz", ".bz2", ".lz4", ".xz", ".zip", ".zst", ".zstd"});
 
 /// Returns the extension in lower case, with its dot.
 [[nodiscard]] std::string get_lower_case_extension(const std::filesystem::path& path);

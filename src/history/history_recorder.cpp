@@ -85,12 +85,14 @@ void HistoryRecorder::record_status(const HostStatus& status,
   }
 }
 
-void HistoryRecorder::record_clock_sample(const ClockSample& sample, bool is_step_reported) {
+void HistoryRecorder::record_clock_sample(const ClockSample& sample, std::size_t step_count) {
   // The bracket is reversed if the counter restarted inside it.
   if (sample.counter.earliest <= sample.counter.latest && sample.system_time_ns >= 0 &&
       sample.system_time_ns < kTimestampLimit.count()) {
     record_page(sample.counter.latest);
-    block_.clock_samples.insert(block_.clock_samples.end(), is_step_reported ? 2 : 1, sample);
+    block_.clock_samples.insert(block_.clock_samples.end(),
+                                1 + std::min<std::size_t>(step_count, 2), sample);
+    has_unwritten_assumption_ |= step_count != 0;
   }
 }
 
@@ -116,7 +118,8 @@ bool HistoryRecorder::is_flush_due(CounterTicks now, Duration max_call_interval)
   const auto interval_ticks = static_cast<CounterTicks>(
       to_seconds(kFlushInterval - max_call_interval) * static_cast<double>(page_.ticks_per_second));
   return now - last_flush_counter_ >= interval_ticks || !block_.alarms.empty() ||
-         !closed_blocks_.empty() || has_unwritten_assumption_ || is_ring_half_unwritten();
+         !closed_blocks_.empty() || has_unwritten_assumption_ || is_ring_half_unwritten() ||
+         has_unwritten_stall();
 }
 
 Bytes HistoryRecorder::take_blocks(CounterTicks now, UnixTime system_time) {

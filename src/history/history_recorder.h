@@ -36,8 +36,9 @@ class HistoryRecorder {
   /// `addresses` has one element for each server.
   void record_status(const HostStatus& status, std::span<const std::string> addresses,
                      CounterTicks now);
-  /// `is_step_reported` is as for SystemClockMap::add_sample(), and is stored as a repetition.
-  void record_clock_sample(const ClockSample& sample, bool is_step_reported = false);
+  /// `step_count` is the number of steps of the system clock that the kernel has reported since the
+  /// previous report. The sample is repeated for each of the first two.
+  void record_clock_sample(const ClockSample& sample, std::size_t step_count = 0);
   /// Applies to the clock samples that follow.
   void record_max_slew(std::optional<std::uint32_t> max_slew_ppm);
   void record_alarm(const Alarm& alarm, CounterTicks now);
@@ -49,13 +50,17 @@ class HistoryRecorder {
   void record_stop() { block_.is_continued = false; }
 
   /// Returns whether take_blocks() should be called: at least every 10 s, if the next call comes
-  /// within `max_call_interval`, after an alarm, whenever is_ring_half_unwritten(), and when the
-  /// answers newly rest on declared delays or on local clocks.
+  /// within `max_call_interval`, after an alarm or a step of the system clock, whenever
+  /// is_ring_half_unwritten() or has_unwritten_stall(), and when the answers newly rest on declared
+  /// delays or on local clocks.
   [[nodiscard]] bool is_flush_due(CounterTicks now, Duration max_call_interval = {}) const;
   /// Once the ring has overwritten a segment that was not taken, a crash loses it.
   [[nodiscard]] bool is_ring_half_unwritten() const {
     return block_.spans.size() >= kSegmentRingSize / 2;
   }
+
+  /// The page does not show a stalled commit that has ended, so a crash would lose it.
+  [[nodiscard]] bool has_unwritten_stall() const { return !block_.stalled_commits.empty(); }
 
   /// Returns everything up to `now` that was not taken before, for HistoryWriter::append_blocks().
   [[nodiscard]] Bytes take_blocks(CounterTicks now, UnixTime system_time);
@@ -82,7 +87,8 @@ class HistoryRecorder {
   CounterTicks last_flush_counter_ = 0;
   /// The servers with a local reference in the last closed block.
   std::size_t closed_local_count_ = 0;
-  /// The page does not show what its answers rest on, so a crash would lose that.
+  /// The page shows neither what its answers rest on nor a step of the system clock, so a crash
+  /// would lose that.
   bool has_unwritten_assumption_ = false;
   /// Blocks that a restart of the counter or a change of configuration closed early.
   std::vector<HistoryBlock> closed_blocks_;

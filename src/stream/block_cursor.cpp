@@ -16,6 +16,14 @@ stamp_format::PayloadDecoder& get_thread_decoder() {
   return decoder;
 }
 
+/// Returns whether `bytes`, from `offset` of a file, end as a write does that a power loss tore.
+bool ends_in_zero_sector(stamp_format::Bytes bytes, std::uint64_t offset) {
+  constexpr std::uint64_t kSectorSize = 512;
+  const std::uint64_t last_sector_size = (offset + bytes.size() - 1) % kSectorSize + 1;
+  return std::ranges::all_of(bytes.last(std::min(bytes.size(), last_sector_size)),
+                             [](std::byte value) { return value == std::byte{}; });
+}
+
 }  // namespace
 
 using stamp_format::BlockHeader;
@@ -91,6 +99,8 @@ Result<std::optional<LocatedBlock>> BlockCursor::peek_block() {
   if (status == DecodeStatus::kOk && !lacks_predecessor_) {
     status = check_sequence(previous_, block.header);
   }
+  is_at_damaged_header_ = status != DecodeStatus::kOk && status != DecodeStatus::kTruncated &&
+                          !ends_in_zero_sector(bytes, offset_);
   if (status != DecodeStatus::kOk) {
     return make_block_error(status);
   }

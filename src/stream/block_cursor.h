@@ -59,6 +59,9 @@ class BlockCursor {
   [[nodiscard]] const stamp_format::FileTotals& get_totals() const { return previous_.totals; }
   [[nodiscard]] std::uint64_t get_offset() const { return offset_; }
 
+  /// Returns whether peek_block() found a header that no truncation explains.
+  [[nodiscard]] bool is_at_damaged_header() const { return is_at_damaged_header_; }
+
  private:
   /// Returns fewer bytes only at the end of the file.
   Result<stamp_format::Bytes> read_range(std::uint64_t offset, std::size_t size);
@@ -77,6 +80,7 @@ class BlockCursor {
   std::uint64_t offset_ = sizeof(stamp_format::FileHeader);
   stamp_format::BlockHeader previous_;
   stamp_format::OpenBlock open_block_;
+  bool is_at_damaged_header_ = false;
   bool lacks_predecessor_ = false;
   std::vector<std::byte> buffer_;
   std::uint64_t buffer_offset_ = 0;

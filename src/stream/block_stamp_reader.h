@@ -47,7 +47,8 @@ class BlockStampReader : public StampReader {
  protected:
   [[nodiscard]] std::int64_t find_min_missing_time_ns() const override;
   [[nodiscard]] bool has_reached_truncation() const override {
-    return !ranges_ && !has_end_record_ && cursor_.get_totals() == totals_;
+    return !ranges_ && !has_end_record_ && !cursor_.is_at_damaged_header() &&
+           cursor_.get_totals() == totals_;
   }
   [[nodiscard]] bool has_packed_format() const override { return true; }
   std::optional<stamp_format::DecodedSummary> decode_packed_events(

@@ -110,11 +110,12 @@ class CaptureStampReader final : public StampReader {
         reversals_.add_packet(number, packet->interface_index, packet->time_ns);
       }
     }
-    has_mixed_clocks_ = detector.has_mixed_clocks(steps);
-    if (has_mixed_clocks_) {
-      get_summary().errors.push_back(fmt::format("{}: no packet has an interval: {}",
-                                                 file.get_path(), MixedClockDetector::kCause));
-    } else if (detector.may_be_tai(steps, file.get_raw_input().get_modification_ns())) {
+    const std::optional<std::int64_t> modification_ns = file.get_raw_input().get_modification_ns();
+    if (const auto cause = detector.find_refusal_cause(steps, modification_ns)) {
+      has_mixed_clocks_ = true;
+      get_summary().errors.push_back(
+          fmt::format("{}: no packet has an interval: {}", file.get_path(), *cause));
+    } else if (detector.may_be_tai(steps, modification_ns)) {
       get_summary().warnings.push_back(
           fmt::format("{}: {}", file.get_path(), MixedClockDetector::kTaiWarning));
     }

@@ -12,7 +12,8 @@ constexpr std::int64_t kStampWindowNs = Duration{std::chrono::minutes{5}}.count(
 
 }  // namespace
 
-void EventRefiner::refine_events(std::span<StampedEvent> events, const TimeSlice& slice) {
+void EventRefiner::refine_events(std::span<StampedEvent> events, const MergeOptions& options,
+                                 std::string_view host_name) {
   for (StampedEvent& event : events) {
     if (!event.is_synchronized && event.estimate_kind != EstimateKind::kProved) {
       continue;
@@ -21,10 +22,16 @@ void EventRefiner::refine_events(std::span<StampedEvent> events, const TimeSlice
     const std::optional<Stamp> refined =
         window != nullptr ? window->refiner->refine_stamp(event.stamp, window->cursor)
                           : std::nullopt;
-    if (refined && window->contradictions != nullptr && refined->time_ns >= slice.first_ns &&
-        refined->time_ns <= slice.last_ns &&
-        window->contradictions->is_contradicted(UnixTime{Duration{refined->time_ns}})) {
+    // A converted system time, or an answer whose record has expired, rests on the same clock.
+    if (const std::int64_t time_ns = event.stamp.time_ns;
+        window != nullptr && window->contradictions != nullptr &&
+        time_ns >= options.slice.first_ns && time_ns <= options.slice.last_ns &&
+        (refined || host_name.empty() || host_name == history_.get_stamp_host_name()) &&
+        window->contradictions->is_contradicted(UnixTime{Duration{time_ns}})) {
       ++contradicted_count_;
+    }
+    if (options.keeps_served_bounds) {
+      continue;
     }
     event.stamp = refined.value_or(event.stamp);
     ++stamp_count_;
@@ -58,15 +65,20 @@ EventRefiner::Window* EventRefiner::load_window(std::int64_t time_ns) {
 
 void EventRefiner::add_warnings(SourceSummary& summary) {
   windows_ = {};
+  if (error_ && stamp_count_ == 0) {
+    summary.warnings.push_back(fmt::format("{}: the stamps are not checked for contradictions: {}",
+                                           summary.name, error_->message));
+  }
   if (unknown_count_ > 0) {
-    summary.warnings.push_back(
-        fmt::format("{}: {} of {} stamps keep their served intervals: {}", summary.name,
-                    unknown_count_, stamp_count_,
-                    error_ ? error_->message
-                           : fmt::format("the history in {} has no such answers: it is damaged, "
-                                         "was copied too early or is "
-                                         "another host's, or the stamps are converted system times",
-                                         history_.get_state_directory().string())));
+    summary.warnings.push_back(fmt::format(
+        "{}: {} of {} stamps keep their served intervals: {}", summary.name, unknown_count_,
+        stamp_count_,
+        error_ ? error_->message
+               : fmt::format(
+                     "the history in {} has no such answers: they are from after curlewd stopped "
+                     "or the history was copied, their records have expired or are damaged, the "
+                     "history is another host's, or the stamps are converted system times",
+                     history_.get_state_directory().string())));
   }
 }
 

@@ -22,9 +22,12 @@ class EventRefiner {
   EventRefiner(HostHistory& history, const CaptureCatalog& catalog)
       : history_(history), catalog_(catalog) {}
 
-  void refine_events(std::span<StampedEvent> events, const TimeSlice& slice);
+  /// `host_name` is that of the input, or empty. With MergeOptions::keeps_served_bounds, this only
+  /// counts the contradicted events.
+  void refine_events(std::span<StampedEvent> events, const MergeOptions& options,
+                     std::string_view host_name);
 
-  /// Returns how many of the history's own answers in the slice it contradicts or puts in doubt.
+  /// Returns how many events in the slice the history contradicts or puts in doubt.
   [[nodiscard]] std::uint64_t get_contradicted_count() const { return contradicted_count_; }
 
   /// Call after the last event.

@@ -23,4 +23,8 @@ namespace curlew {
 /// as in a directory and its archive after an upgrade or a change of the host name.
 [[nodiscard]] bool is_continuation(const IdentifiedInput& previous, const IdentifiedInput& next);
 
+/// Returns whether the series identifiers may be those that 0.6.0 and a later release give one
+/// path.
+[[nodiscard]] bool is_series_of_other_release(const InputOrigin& left, const InputOrigin& right);
+
 }  // namespace curlew

@@ -93,6 +93,7 @@ Result<std::shared_ptr<const StampRefiner>> HostHistory::load_stamps(ValueRange 
     HistorySelection selection = selection_;
     selection.value_kind = ValueKind::kServedTime;
     selection.extent_size = kStampExtentSize;
+    selection.keeps_served_bounds = false;
     stamp_index_ = IndexedHistory::create_index(std::move(selection));
   }
   CURLEW_ASSIGN_OR_RETURN(StampRefiner refiner,

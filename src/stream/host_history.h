@@ -71,7 +71,10 @@ class HostHistory {
   [[nodiscard]] const std::filesystem::path& get_state_directory() const {
     return selection_.state_directory;
   }
-  /// Requires a successful load_stamps().
+  /// These two require a successful load_stamps().
+  [[nodiscard]] const std::string& get_stamp_host_name() const {
+    return (*stamp_index_)->get_host_name();
+  }
   [[nodiscard]] const ContradictionFinder& get_stamp_contradictions() const {
     return (*stamp_index_)->get_contradiction_finder();
   }

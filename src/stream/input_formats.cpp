@@ -46,7 +46,7 @@ OpenedReader make_defective_reader(const InputFile& file, const Error& error,
 
 namespace {
 
-/// Returns nullptr if the input at `path` is not to be refined.
+/// Returns nullptr if the input at `path` is neither refined nor checked for contradictions.
 Result<HostHistory*> find_stamp_history(const std::string& path, ReaderContext& context) {
   const MergeOptions& options = context.options;
   const auto has_adjacent_history = [&path] {
@@ -54,8 +54,8 @@ Result<HostHistory*> find_stamp_history(const std::string& path, ReaderContext& 
         list_history_files(std::filesystem::path(path).replace_filename(kHistoryDirectoryName));
     return path != "-" && files && !files->empty();
   };
-  return !options.keeps_served_bounds &&
-                 (options.state_directories.contains(path) || has_adjacent_history())
+  return options.state_directories.contains(path) ||
+                 (!options.keeps_served_bounds && has_adjacent_history())
              ? context.capture_catalog.add_history(path, options)
              : nullptr;
 }

@@ -16,10 +16,6 @@ namespace curlew {
 /// system clock. No timestamp shows which clock it is from, so the result applies to all packets.
 class MixedClockDetector {
  public:
-  static constexpr std::string_view kCause =
-      "the timestamps go back by about 37 s, or after a jump ahead by that much, and the history "
-      "has no such step, so they may be from two clocks: the system clock, and a NIC's clock on "
-      "TAI with tcpdump -j adapter_unsynced; capture with -j host, or split a concatenated capture";
   static constexpr std::string_view kTaiWarning =
       "the last timestamp is 3 to 38 s after the file's modification time; if the timestamps are "
       "from a NIC's clock on TAI, as with tcpdump -j adapter_unsynced, every time is 37 s late, so "
@@ -35,13 +31,32 @@ class MixedClockDetector {
     } else if (advance_ns < -kToleranceNs) [[unlikely]] {
       // An idle time between the two packets makes the reversal shorter than the offset.
       const std::optional<Jump> jump = std::exchange(open_jump_, std::nullopt);
-      const bool resumes = jump && time_ns >= jump->from_ns - kToleranceNs;
-      if (-advance_ns <= kMaxOffsetNs && (-advance_ns >= kMinOffsetNs || resumes) &&
-          reversals_.size() < kMaxReversalCount) {
+      if (-advance_ns <= kMaxOffsetNs && reversals_.size() < kMaxReversalCount) {
         reversals_.push_back({previous_ns, time_ns});
         reversed_jump_ = jump;
       }
     }
+  }
+
+  /// Returns why no packet may get an interval. `steps` is from the history of the capture's host.
+  [[nodiscard]] std::optional<std::string_view> find_refusal_cause(
+      const ClockStepIndex& steps, std::optional<std::int64_t> modification_ns) const {
+    if (has_mixed_clocks(steps)) {
+      return "the timestamps go back by 1.1 to 38 s, and the history has no such step, so they may "
+             "be from two clocks: the system clock, and a NIC's clock on TAI with tcpdump -j "
+             "adapter_unsynced; capture with -j host, or sort a concatenated capture with "
+             "reordercap";
+    }
+    // An FTP listing rounds the time down to the minute.
+    if (modification_ns && may_be_tai(steps, modification_ns) &&
+        last_time_ns_ - *modification_ns >= kMinRefusedLeadNs &&
+        *modification_ns % kMinuteNs != 0) {
+      return "the last timestamp is 30 to 38 s after the file's modification time, as if the "
+             "timestamps are from a NIC's clock on TAI and 37 s late; capture with -j host, or "
+             "touch "
+             "the file if they are system times";
+    }
+    return std::nullopt;
   }
 
   /// Returns whether the last timestamp follows the file's modification time as TAI would. That is
@@ -54,7 +69,7 @@ class MixedClockDetector {
            !steps.is_sampled_step(last_time_ns_, file_time_ns);
   }
 
-  /// `steps` is from the history of the capture's host.
+ private:
   [[nodiscard]] bool has_mixed_clocks(const ClockStepIndex& steps) const {
     // The history may explain one jump and its reversal by an unsampled step. Every packet between
     // them then gets no interval, which is also right for TAI.
@@ -68,7 +83,6 @@ class MixedClockDetector {
            });
   }
 
- private:
   struct Jump {
     std::int64_t from_ns = 0;
     std::int64_t to_ns = 0;
@@ -81,6 +95,10 @@ class MixedClockDetector {
   static constexpr std::int64_t kMaxOffsetNs = kTaiOffsetNs + kToleranceNs;
   /// Some archives and file systems round a modification time down to 2 s.
   static constexpr std::int64_t kMinLeadNs = 3'000'000'000;
+  /// The lead of a copy of a growing file is the duration of the transfer, which is rarely this
+  /// long.
+  static constexpr std::int64_t kMinRefusedLeadNs = 30'000'000'000;
+  static constexpr std::int64_t kMinuteNs = 60'000'000'000;
   /// Limits the memory. This many reversals count as mixed clocks, whatever the history has.
   static constexpr std::size_t kMaxReversalCount = 1000;
 

@@ -1,53 +1,20 @@
 #include <algorithm>
 #include <filesystem>
 #include <map>
-#include <regex>
+#include <ranges>
 #include <set>
 #include <utility>
 #include <vector>
 
 #include "stamp_format/file_name.h"
 #include "stamp_writer/file_numbers.h"
+#include "stream/capture_name.h"
 #include "stream/file_times.h"
 #include "stream/identified_input.h"
 #include "stream/input_formats.h"
 
 namespace curlew {
 namespace {
-
-/// The position of a file in a rotated series.
-struct SeriesPosition {
-  std::string series_name;
-  std::uint64_t index = 0;
-  /// A name from dumpcap or editcap, which reuse the numbers at each start. dumpcap counts from 1.
-  bool is_dated = false;
-};
-
-/// tcpdump -C writes NAME, NAME1, NAME2 and so on; with -W it starts at NAME0 and pads the numbers.
-/// dumpcap and editcap write STEM_00001_DATE.EXTENSION or STEM_DATE_00001.EXTENSION.
-SeriesPosition parse_capture_name(const std::string& path) {
-  static const std::regex tcpdump_pattern(R"((.*\D)(\d{1,7}))");
-  static const std::regex dumpcap_pattern(R"((.*)_(?:(\d{5})_\d{14}|\d{14}_(\d{5}))(\.[^.]*)?)");
-  std::filesystem::path series_path = strip_compression_extension(path);
-  const std::string name = series_path.filename();
-  std::smatch match;
-  if (std::regex_match(name, match, dumpcap_pattern)) {
-    const std::uint64_t number = std::stoull(match.str(2) + match.str(3));
-    return {series_path.replace_filename(match.str(1) + "_*" + match.str(4)), number, true};
-  }
-  if (std::regex_match(name, match, tcpdump_pattern)) {
-    const auto first_path = std::filesystem::path(series_path).replace_filename(match.str(1));
-    const std::string extension = first_path.extension();
-    std::error_code error;
-    // A name such as eth1 is no series unless its first file exists.
-    if (extension.ends_with("cap") || extension == ".pcapng" || extension == ".dump" ||
-        is_regular_file(first_path, error) ||
-        std::filesystem::is_regular_file(first_path.string() + ".gz", error)) {
-      return {first_path, std::stoull(match.str(2))};
-    }
-  }
-  return {series_path, 0};
-}
 
 std::optional<SeriesPosition> parse_stamp_name(const std::string& path) {
   const InputOrigin origin = infer_stamp_file_origin(path);
@@ -118,25 +85,75 @@ bool is_interleaved(std::span<const NumberedInput> series) {
   return false;
 }
 
-/// Reports `cause` for `input`. The missing files follow `previous`, which may be null, and precede
-/// the files `later`. Only the names of captures show that, so they give a warning.
-void report_missing_files(const IdentifiedInput& input, const IdentifiedInput* previous,
-                          std::span<const NumberedInput> later, std::string_view cause) {
+/// The inputs whose times limit those of some missing files.
+struct GapNeighbors {
+  /// The files follow it. May be null.
+  const IdentifiedInput* previous = nullptr;
+  /// The files precede the first event in each of these lists. Is empty without such a limit.
+  std::vector<std::span<const NumberedInput>> later_lists;
+};
+
+/// Returns the neighbors of the files that are missing before `series[index]`, or after the series
+/// if `index` is its size. A writer that overlaps another can keep a file open past later numbers,
+/// so only its own files limit that one.
+GapNeighbors find_gap_neighbors(std::span<const NumberedInput> series, std::size_t index,
+                                bool has_overlap) {
+  const bool has_previous = index > 0;
+  const bool has_next = index < series.size();
+  GapNeighbors neighbors{has_previous ? series[index - 1].input : nullptr};
+  if (has_next) {
+    neighbors.later_lists.push_back(series.subspan(index, has_overlap ? 1 : std::dynamic_extent));
+  }
+  if (!has_overlap ||
+      (has_previous && has_next && has_one_writer(series[index - 1], series[index]))) {
+    return neighbors;
+  }
+  // The indexes of each writer's last file before the gap, and of its first after it.
+  std::map<std::string_view, std::pair<std::optional<std::size_t>, std::optional<std::size_t>>>
+      ends;
+  for (std::size_t other = 0; other < series.size(); ++other) {
+    auto& [before, after] = ends[series[other].input->origin.series_writer_key];
+    (other < index ? before : after) = other < index ? other : after.value_or(other);
+  }
+  bool has_end = has_next;
+  for (const auto& [before, after] : std::views::values(ends)) {
+    const bool is_open = before ? after || series[*before].input->origin.is_series_continued
+                                : series[after.value_or(0)].input->origin.file_index != 0;
+    if (!is_open) {
+      continue;
+    }
+    if (!before || *before + 1 != index) {
+      neighbors.previous = nullptr;
+    }
+    if (after) {
+      neighbors.later_lists.push_back(series.subspan(*after, 1));
+    }
+    has_end = has_end && after;
+  }
+  if (!has_end) {
+    neighbors.later_lists.clear();
+  }
+  return neighbors;
+}
+
+/// Reports `cause` for `input`. Only the names of captures show a missing file, so they give a
+/// warning.
+void report_missing_files(const IdentifiedInput& input, const GapNeighbors& neighbors,
+                          std::string_view cause) {
   const TimeSlice& slice = input.reader->get_options().slice;
-  bool is_outside_slice = input.origin.capture_start_ns.has_value();
-  if (!is_outside_slice && previous != nullptr && slice.last_ns != TimeSlice::kMaxNs) {
-    is_outside_slice = slice.last_ns < find_successor_begin_ns(*previous);
-  }
-  for (const NumberedInput& next : later) {
-    if (is_outside_slice || slice.first_ns == TimeSlice::kMinNs) {
-      break;
+  const auto precedes_slice = [&slice](std::span<const NumberedInput> later) {
+    for (const NumberedInput& next : later) {
+      if (const auto end_ns = find_predecessor_end_ns(*next.input)) {
+        return slice.first_ns > *end_ns;
+      }
     }
-    if (const auto end_ns = find_predecessor_end_ns(*next.input)) {
-      is_outside_slice = slice.first_ns > *end_ns;
-      break;
-    }
-  }
-  if (is_outside_slice) {
+    return false;
+  };
+  if (input.origin.capture_start_ns ||
+      (neighbors.previous != nullptr && slice.last_ns != TimeSlice::kMaxNs &&
+       slice.last_ns < find_successor_begin_ns(*neighbors.previous)) ||
+      (!neighbors.later_lists.empty() && slice.first_ns != TimeSlice::kMinNs &&
+       std::ranges::all_of(neighbors.later_lists, precedes_slice))) {
     input.add_warning(cause);
   } else {
     input.reader->report_problem(MergeProblem::kMissingFile,
@@ -147,10 +164,10 @@ void report_missing_files(const IdentifiedInput& input, const IdentifiedInput* p
 /// `series` is sorted, and its files should have the indices in [start_index, end_index).
 void check_file_numbers(std::span<const NumberedInput> series, std::uint64_t start_index,
                         std::uint64_t end_index) {
-  const bool is_in_time_order = !is_interleaved(series);
+  const bool has_overlap = is_interleaved(series);
   if (const NumberedInput& first = series.front(); first.index > start_index) {
     report_missing_files(
-        *first.input, nullptr, series.first(is_in_time_order ? series.size() : 0),
+        *first.input, find_gap_neighbors(series, 0, has_overlap),
         fmt::format("the output lacks the events of {} rotated file(s) before this file",
                     first.index - start_index));
   }
@@ -162,19 +179,15 @@ void check_file_numbers(std::span<const NumberedInput> series, std::uint64_t sta
           fmt::format("the input {} has the same file number, so the output may have events twice",
                       previous.input->get_path()));
     } else if (current.index != previous.index + 1) {
-      const bool has_limits = is_in_time_order || has_one_writer(previous, current);
       report_missing_files(
-          *current.input, has_limits ? previous.input : nullptr,
-          series.subspan(index, is_in_time_order ? std::dynamic_extent
-                                : has_limits     ? 1
-                                                 : 0),
+          *current.input, find_gap_neighbors(series, index, has_overlap),
           fmt::format("the output lacks the events of {} rotated file(s) between {} and this file",
                       current.index - previous.index - 1, previous.input->get_path()));
     }
   }
   if (const NumberedInput& last = series.back(); end_index > last.index + 1) {
     report_missing_files(
-        *last.input, is_in_time_order ? last.input : nullptr, {},
+        *last.input, find_gap_neighbors(series, series.size(), has_overlap),
         fmt::format("the output lacks the events of {} rotated file(s) after this file",
                     end_index - last.index - 1));
   }
@@ -258,7 +271,7 @@ void check_restarts(std::span<const NumberedInput> series) {
     if (input.origin.is_series_continued &&
         !later_writer_keys.contains(input.origin.series_writer_key) && !next_key.empty() &&
         series[index].index == series[index - 1].index + 1) {
-      report_missing_files(input, &input, {},
+      report_missing_files(input, {&input},
                            fmt::format("the writer was still running after this file, so the "
                                        "output lacks any later events from "
                                        "before its restart in {}",
@@ -284,7 +297,7 @@ void check_stamp_series(std::span<const NumberedInput> series, std::uint64_t sta
   const std::uint64_t next_index = series.back().index + 1;
   if (end_index <= next_index && last.origin.is_series_continued) {
     report_missing_files(
-        last, &last, {},
+        last, {&last},
         "the writer was still running after this file, so the output lacks the events of any later "
         "rotated file");
   }

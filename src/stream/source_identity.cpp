@@ -9,6 +9,7 @@
 #include <span>
 #include <tuple>
 
+#include "stream/file_times.h"
 #include "stream/identified_input.h"
 
 namespace curlew {
@@ -32,6 +33,34 @@ void separate_colliding_series(std::span<IdentifiedInput> inputs) {
   for (IdentifiedInput& input : inputs) {
     if (colliding_keys.contains(input.origin.writer_key)) {
       input.origin.writer_key = input.origin.series_writer_key;
+    }
+  }
+}
+
+/// Makes the file after an upgrade or a rollback the successor of the one before it, if that
+/// changed the identifier of their series.
+void link_series_across_releases(std::span<IdentifiedInput> inputs) {
+  std::multimap<std::pair<std::uint64_t, std::uint64_t>, const IdentifiedInput*> inputs_by_file;
+  for (const IdentifiedInput& input : inputs) {
+    if (input.origin.series_id != 0 && input.origin.file_number) {
+      inputs_by_file.emplace(std::pair(input.origin.series_id >> 32, *input.origin.file_number),
+                             &input);
+    }
+  }
+  for (IdentifiedInput& input : inputs) {
+    InputOrigin& origin = input.origin;
+    // Of two files with one number, either may be the predecessor or the successor.
+    const std::pair key(origin.series_id >> 32, origin.file_number.value_or(0));
+    const std::pair next_key(key.first, key.second + 1);
+    if (!origin.file_number || inputs_by_file.count(key) != 1 ||
+        inputs_by_file.count(next_key) != 1) {
+      continue;
+    }
+    const IdentifiedInput& next = *inputs_by_file.find(next_key)->second;
+    if (origin.series_id != next.origin.series_id && origin.series_id != 0 &&
+        input.reader->get_summary().host_name == next.reader->get_summary().host_name &&
+        is_continuation(input, next)) {
+      origin.successor_key = next.origin.writer_key;
     }
   }
 }
@@ -88,6 +117,7 @@ Result<> identify_sources(std::vector<std::unique_ptr<StampReader>>& readers) {
     inputs.back().capture_order = get_capture_order(inputs.back());
   }
   separate_colliding_series(inputs);
+  link_series_across_releases(inputs);
   unify_source_names(inputs);
   std::ranges::sort(inputs, {}, [](const IdentifiedInput& input) {
     return std::tie(input.origin.source, input.origin.file_number, input.capture_order,

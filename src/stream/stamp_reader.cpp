@@ -71,7 +71,7 @@ Result<bool> StampReader::read_refined_events(EventBatch& batch, std::size_t byt
   Result<bool> has_more = read_events(batch, byte_count);
   if (refiner_) {
     const auto events = std::span(batch.events).subspan(previous_count);
-    refiner_->refine_events(events, options_.slice);
+    refiner_->refine_events(events, options_, summary_.host_name);
     std::tie(summary_.max_earliest_distance_ns, summary_.max_latest_distance_ns) =
         previous_distances;
     for (const StampedEvent& event : events) {

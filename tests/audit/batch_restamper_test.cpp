@@ -258,6 +258,8 @@ TEST_F(BatchRestamperTest, SystemTimeThatAStepDuringDowntimeRepeatedIsUnknown) {
   skip_seconds(600);
   system_offset_ns = -300 * kSecondNs;
   record_seconds(500);
+  // The timer that the service manager kept reports one step.
+  blocks[100].clock_samples.push_back(blocks[100].clock_samples.back());
   BatchRestamper restamper = open_history(ValueKind::kSystemTime);
   // The system clock may have shown 400 to 700 s before the step too.
   for (int second = 410; second < 890; second += 20) {

@@ -114,6 +114,23 @@ TEST_F(RelayEvidenceTest, FaultyRelaysCountTogetherWithTheHostsOwnLiars) {
   EXPECT_TRUE(is_doubted(5));
 }
 
+TEST_F(RelayEvidenceTest, FaultyRelaysCountTogetherWithTheHostsFalseDeclarations) {
+  poll_relays(2);
+  block.servers[5].declarations.min_delays = {100us, 100us};
+  record_minutes(0, 20);
+  contradict_relay(0, make_minutes(0, 20));
+  contradict_relay(1, make_minutes(0, 20));
+  for (const Duration round_trip : {200us, 300us}) {
+    const std::vector<HostEvidence> hosts{
+        {.disproofs = {{.addresses = {"192.0.2.5"}, .declared_round_trip = round_trip}}}};
+    PeriodsByCause doubted = evidence.find_doubted_periods(
+        FleetEvidence(hosts).mark_false_declarations(tracker.get_uses()));
+    EXPECT_EQ(doubted[FailureCause::kFalseDeclarations].contains(to_minute_time(5)),
+              round_trip == 200us);
+    EXPECT_TRUE(doubted[FailureCause::kFaultyRelay].is_empty());
+  }
+}
+
 TEST_F(RelayEvidenceTest, FalseDeclarationsOfRelaysLeaveTheBoundWithoutDeclarations) {
   poll_relays(6);
   record_minutes(0, 40);

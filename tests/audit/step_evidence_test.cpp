@@ -1,6 +1,7 @@
 // Steps without a later answer, and the evidence that excuses a step.
 
 #include "audit/late_evidence_fixture.h"
+#include "support/open_bug.h"
 
 namespace curlew {
 namespace {
@@ -343,6 +344,28 @@ TEST_F(WitnessTest, FreezeSoonAfterAReplacementContradictsNoHostWithTheEarlierSe
   EXPECT_EQ(audit_with_witness(), 0s);
 }
 
+class FreezeAfterReplacementTest : public WitnessTest,
+                                   public testing::WithParamInterface<Duration> {};
+
+INSTANTIATE_TEST_SUITE_P(Delays, FreezeAfterReplacementTest,
+                         testing::Values<Duration>(10s, 25s, 60s));
+
+TEST_P(FreezeAfterReplacementTest, ContradictsNoHostWithTheEarlierServers) {
+  start_hosts();
+  witness.replace_servers("198.51.100", 0s);
+  witness.run_for(GetParam());
+  witness.freeze_machine(300ms);
+  EXPECT_EQ(audit_with_witness(), 0s);
+}
+
+TEST_F(WitnessTest, FreezeAtAReplacementContradictsNoHostWithTheEarlierServers) {
+  start_hosts();
+  witness.replace_servers("198.51.100", 0s);
+  witness.freeze_machine(300ms);
+  EXPECT_OPEN_BUG(audit_with_witness(), testing::Eq(0s), testing::Eq(1min),
+                  "journal/bug-freeze-near-server-change-fails-fleet.md");
+}
+
 TEST_F(WitnessTest, FreezeJustBeforeAnOutageContradictsNoOtherHost) {
   start_hosts();
   witness.freeze_machine(70ms);
@@ -444,6 +467,50 @@ TEST_F(StepEvidenceTest, DisproofAppliesToALaterUseOnAnotherHost) {
   EXPECT_EQ(first_host.audit_beside_current_host(blocks, {true_time - 2min, true_time - 1min},
                                                  Grade::kContradicted),
             1min);
+}
+
+TEST_F(StepEvidenceTest, DisproofInTheFirstBlockOfAHistoryAppliesToAnotherHost) {
+  SecondHost first_host;
+  first_host.expected_error.reset();
+  first_host.declare_delays(145us);
+  first_host.start_host();
+  first_host.run_for(1min);
+  first_host.flush_history();
+  first_host.blocks.clear();
+  first_host.run_for(1min);
+  record_false_declarations();
+  flush_history();
+  EXPECT_EQ(first_host.audit_beside_current_host(blocks, {true_time - 2min, true_time - 1min},
+                                                 Grade::kContradicted),
+            1min);
+}
+
+TEST_F(StepEvidenceTest, FalseDeclarationsCountTogetherWithOutvotedServers) {
+  for (const std::size_t liar_count : {0, 2}) {
+    servers.assign(6, {});
+    set_server_errors(liar_count, 200ms);
+    for (const std::size_t index : {4, 5}) {
+      settings.servers[index].min_delays = {145us, 145us};
+      servers[index].reverse_delay = 200us;
+    }
+    disk = {};
+    wrong_times.clear();
+    record_audited_minute();
+    ASSERT_EQ(wrong_times.empty(), liar_count == 0);
+    set_one_way_delay(100us);
+    run_for(1min);
+    ASSERT_TRUE(is_alarm_active(AlarmKind::kDeclarationDisproved));
+    EXPECT_EQ(get_duration(audit_history({true_time - 3min, true_time - 2min, 1ms}),
+                           Grade::kContradicted),
+              liar_count == 0 ? 0min : 1min);
+  }
+}
+
+TEST_F(StepEvidenceTest, StalledCommitIsWrittenAtOnce) {
+  flush_history();
+  ASSERT_FALSE(get_recorder().is_flush_due(read_counter()));
+  get_recorder().record_stalled_commit({read_counter() - 1000, read_counter()});
+  EXPECT_TRUE(get_recorder().is_flush_due(read_counter()));
 }
 
 TEST_F(StepEvidenceTest, DisproofAppliesToALaterUseAfterTheHostHasLostIt) {

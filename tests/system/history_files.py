@@ -40,8 +40,9 @@ class Block:
     served_error_ns: int = 0
     # System time minus true time.
     system_error_ns: int = 0
-    # Whether the kernel reported a step before the first sample.
+    # Whether the kernel reported a step before the first sample, and whether it reported several.
     is_step_reported: bool = False
+    has_several_steps: bool = False
     counter_name: str = "tsc"
     # CLOCK_MONOTONIC minus the counter.
     monotonic_offset_ns: int = 0
@@ -64,7 +65,9 @@ class Block:
 
     def encode_block(self) -> bytes:
         counters = range(self.begin_second * SECOND_NS, self.end_second * SECOND_NS, SECOND_NS)
-        sample_counters = [counters.start, *counters] if self.is_step_reported else counters
+        sample_counters = [counters.start] * (
+            self.is_step_reported + self.has_several_steps
+        ) + list(counters)
         system_origin_ns = EPOCH_NS + self.system_error_ns
         fields = [
             struct.pack("<QQq", 1, counters.stop, system_origin_ns + counters.stop),

@@ -43,7 +43,7 @@ def test_step_back_under_another_machine_id(
 @pytest.mark.parametrize("served_error_ns", [0, STEP_NS])
 @pytest.mark.parametrize(
     ("downtime_s", "system_step_s", "namespace_offset_s"),
-    [(5, 0, 0), (5, 50, 0), (5, 0, 50), (0, -50, 0), (0, 0, -50)],
+    [(5, 0, 0), (5, 50, 0), (0, -50, 0), (0, 0, -50)],
 )
 def test_only_a_step_of_the_servers_contradicts_across_a_counter_change(
     tmp_path: Path,
@@ -66,30 +66,15 @@ def test_only_a_step_of_the_servers_contradicts_across_a_counter_change(
     assert get_contradicted_ns(tmp_path) == (10 * SECOND_NS if served_error_ns else 0)
 
 
-@pytest.mark.parametrize("is_suspend", [False, True])
-def test_step_forward_across_a_counter_change_differs_from_a_suspend(
-    tmp_path: Path, is_suspend: bool
+@pytest.mark.parametrize("error_ns", [STEP_NS, -STEP_NS, 5 * SECOND_NS])
+@pytest.mark.parametrize("is_followed", [False, True])
+def test_step_across_a_counter_change_counts_although_the_system_clock_follows_it(
+    tmp_path: Path, error_ns: int, is_followed: bool
 ) -> None:
+    """A suspend or another time namespace has the records of a followed step, and is no excuse."""
     write_history(
         tmp_path,
-        Block(0, 30, served_error_ns=0 if is_suspend else -STEP_NS),
-        Block(35, 99, counter_name="monotonic_raw", monotonic_offset_ns=-STEP_NS * is_suspend),
+        Block(0, 30, served_error_ns=error_ns, system_error_ns=error_ns * is_followed),
+        Block(40, 200, counter_name="monotonic_raw"),
     )
-    assert get_contradicted_ns(tmp_path) == (0 if is_suspend else 10 * SECOND_NS)
-
-
-def test_step_back_that_the_system_clock_follows_in_a_downtime_needs_another_host(
-    tmp_path: Path,
-) -> None:
-    wrong_block = Block(0, 100, served_error_ns=STEP_NS, system_error_ns=STEP_NS, liar_count=0)
-    host = write_history(
-        tmp_path / "host", wrong_block, Block(105, 200, counter_name="monotonic_raw", liar_count=0)
-    )
-    other_host = write_history(
-        tmp_path / "other",
-        Block(0, 90, served_error_ns=STEP_NS, machine_id="bb"),
-        Block(90, 100, served_error_ns=STEP_NS, machine_id="bb"),
-        Block(100, 200, machine_id="bb"),
-    )
-    assert get_contradicted_ns(host) == 0
-    assert get_contradicted_ns(host, str(other_host)) == 20 * SECOND_NS
+    assert get_contradicted_ns(tmp_path) == 10 * SECOND_NS

@@ -225,3 +225,13 @@ def test_page_shows_names_as_text_and_fits_paper_and_a_phone(
             " cell.getBoundingClientRect().right <= innerWidth"
             " && cell.scrollWidth <= cell.clientWidth)"
         )
+
+
+def test_report_with_a_damaged_history_does_not_say_passed(tmp_path: Path) -> None:
+    intact = write_history(tmp_path / "intact", Block(0, 100, machine_id="bb"))
+    damaged = write_history(tmp_path / "damaged", Block(0, 100), bytes(100_000))
+    options = ("--fail-on-violation", *format_period(10, 20))
+    result = run_program("curlewctl", "audit", *options, intact, damaged)
+    assert result.returncode == 3
+    assert result.stdout.startswith("Not passed: 2 hosts stayed within")
+    assert "Damaged history: on 1 of 2 hosts" in result.stdout

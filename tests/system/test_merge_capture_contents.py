@@ -3,6 +3,7 @@
 import csv
 import os
 import random
+import re
 import struct
 from pathlib import Path
 
@@ -60,6 +61,8 @@ def test_restamp_warns_that_pcap_has_no_secrets(tmp_path: Path) -> None:
         (1000, "TTSS"),
         (1000, "TSST"),
         (3 * SECOND_NS, "STS"),
+        (2 * SECOND_NS, "TS"),
+        (30 * SECOND_NS, "TS"),
         pytest.param(1000, "S" * 900 + "TSST" + "S" * 100, id="late"),
     ],
 )
@@ -84,11 +87,10 @@ def test_no_interval_for_a_mix_of_system_times_and_tai(
 @pytest.mark.parametrize(
     ("offset_ns", "write_delay_ns", "has_warning"),
     [
-        pytest.param(TAI_OFFSET_NS, 0, True, id="busy"),
         pytest.param(TAI_OFFSET_NS, 30 * SECOND_NS, True, id="closed_later"),
         pytest.param(0, -2 * SECOND_NS, False, id="rounded"),
         pytest.param(0, -5 * SECOND_NS, True, id="copied_while_growing"),
-        pytest.param(0, -TAI_OFFSET_NS, True, id="rounded_to_the_minute"),
+        pytest.param(32 * SECOND_NS, -5 * SECOND_NS, True, id="rounded_to_the_minute"),
         pytest.param(TAI_OFFSET_NS, 60 * SECOND_NS, False, id="documented_limit"),
     ],
 )
@@ -103,6 +105,45 @@ def test_modification_time_warns_of_tai_and_costs_no_interval(
     assert (result.returncode, "TAI" in result.stderr) == (0, has_warning)
     rows = csv.DictReader(result.stdout.splitlines())
     assert [bool(row["time_ns"] + row["wide_earliest_ns"]) for row in rows] == [True] * 3
+
+
+@pytest.mark.parametrize("command", ["merge", "restamp"])
+def test_capture_that_is_37_s_ahead_of_its_modification_time_is_refused_until_it_is_touched(
+    tmp_path: Path, command: str
+) -> None:
+    write_history(tmp_path, Block(0, 100))
+    (tmp_path / "feed").write_bytes(encode_pcap([(START_NS + TAI_OFFSET_NS, make_frame(""))]))
+    for delay_ns, expected in ((0, (2, 0)), (5 * SECOND_NS, (2, 0)), (60 * SECOND_NS, (0, 1))):
+        os.utime(tmp_path / "feed", ns=(0, START_NS + delay_ns))
+        result = run_program("curlewctl", command, *OPTIONS, "feed", cwd=tmp_path)
+        rows = csv.DictReader(result.stdout.splitlines())
+        assert (result.returncode, sum(row["earliest_ns"] != "" for row in rows)) == expected
+
+
+@pytest.mark.parametrize(
+    ("names", "missing_count"),
+    [
+        ("eth0 eth01 eth03", 1),
+        ("eth0 eth01 eth02", 0),
+        ("eth0.zst eth01 eth011", 9),
+        ("feed00 feed01 feed03", 1),
+        ("feed00 feed01 feed10", 8),
+        ("feed000 feed001 feed002", 0),
+        ("eth0 eth2 eth4", 0),
+        ("host01 host03", 0),
+    ],
+)
+def test_missing_file_of_a_tcpdump_series_is_reported(
+    tmp_path: Path, names: str, missing_count: int
+) -> None:
+    write_history(tmp_path, Block(0, 10))
+    for index, name in enumerate(names.split()):
+        packet = (EPOCH_NS + (3 + index) * SECOND_NS, make_frame(name))
+        (tmp_path / name).write_bytes(encode_pcap([packet]))
+    result = run_program("curlewctl", "merge", *OPTIONS, *names.split(), cwd=tmp_path)
+    assert len(result.stdout.splitlines()) == 1 + len(names.split()), result.stderr
+    expected = [f"{missing_count} rotated file(s) between"] if missing_count else []
+    assert re.findall(r"\d+ rotated file\(s\) \w+", result.stderr) == expected
 
 
 @pytest.mark.parametrize("command", ["merge", "restamp"])

@@ -71,6 +71,59 @@ slow.close()
     assert get_exit_code(*tmp_path.glob("feed.*"), "--to", EPOCH_NS + 25 * SECOND_NS) == 2
 
 
+def test_overlap_of_two_writers_concerns_only_their_files(tmp_path: Path) -> None:
+    script = f"""
+def append_second(target, second):
+    target.append_stamp(curlew.Stamp(*[{EPOCH_NS} + second * 10**9] * 3), second)
+    target.flush()
+def write_seconds(target, *seconds):
+    with target:
+        for second in seconds:
+            append_second(target, second)
+open_writer = lambda: curlew.StampWriter("feed", max_file_size=168)
+write_seconds(open_writer(), 10, 20)
+old, new = open_writer(), open_writer()
+write_seconds(old, 30, 40)
+write_seconds(new, 50, 60)
+write_seconds(open_writer(), 70, 80, 90)
+"""
+    run_script(tmp_path, script)
+    paths_by_second = {}
+    for path in sorted(tmp_path.glob("feed.*")):
+        for row in csv.DictReader(run_program("curlewctl", "merge", path).stdout.splitlines()):
+            paths_by_second[int(row["event_id"])] = path
+
+    def merge_without(seconds: list[int], option: str, limit_second: int) -> int:
+        paths = set(tmp_path.glob("feed.*")) - {paths_by_second[second] for second in seconds}
+        return get_exit_code(*paths, option, EPOCH_NS + limit_second * SECOND_NS)
+
+    assert merge_without([10], "--from", 25) == 0
+    assert merge_without([90], "--to", 75) == 0
+    assert merge_without([10, 20, 30], "--from", 65) == 0
+    for second in paths_by_second:
+        assert merge_without([second], "--from", second) == 2, second
+        assert merge_without([second], "--to", second + 1) == 2, second
+
+
+@pytest.mark.parametrize(("old_volume_checksum", "source_count"), [(0, 1), (5, 2)])
+def test_series_at_the_root_of_a_volume_continues_that_of_0_6_0(
+    tmp_path: Path, old_volume_checksum: int, source_count: int
+) -> None:
+    (path,) = write_rotated_stamps(tmp_path / "live/feed", 1)
+    (tmp_path / "archive").mkdir()
+    paths = [path.rename(tmp_path / "archive" / path.name)]
+    paths += write_rotated_stamps(tmp_path / "live/feed", 2)
+    for path, volume_checksum in zip(paths, (old_volume_checksum, 9), strict=True):
+        patch_file(path, series_id=7 << 32 | zlib.crc32(b"feed") ^ volume_checksum)
+    result = run_program("curlewctl", "merge", "--json", *paths)
+    assert result.returncode == (0 if source_count == 1 else 2), result.stderr
+    sources = {
+        row["source"]
+        for row in csv.DictReader(run_program("curlewctl", "merge", *paths).stdout.splitlines())
+    }
+    assert len(sources) == source_count
+
+
 def test_late_first_event_does_not_limit_a_missing_file(tmp_path: Path) -> None:
     script = f"""
 curlew.StampWriter("feed", max_file_size=50_000).close()
@@ -131,6 +184,15 @@ def test_accepted_truncation_hides_no_damage(tmp_path: Path) -> None:
     assert get_exit_code(path, "--accept-truncation") == 2
 
 
+@pytest.mark.parametrize("offset", [0, 5, 12, 13, 15, 40, BLOCK_HEADER_SIZE - 1])
+def test_accepted_truncation_hides_no_damaged_block_header(tmp_path: Path, offset: int) -> None:
+    (path,) = write_rotated_stamps(tmp_path / "feed.stamps", 1)
+    contents = bytearray(path.read_bytes()[:-9])
+    contents[FILE_HEADER_SIZE + offset] ^= 0x10
+    path.write_bytes(contents)
+    assert get_exit_code(path, "--accept-truncation") == 2
+
+
 def test_open_file_is_an_error_from_its_watermark_and_a_truncated_one_always(
     tmp_path: Path,
 ) -> None:
@@ -173,6 +235,11 @@ def test_stamps_that_the_history_contradicts_are_an_error(tmp_path: Path) -> Non
     assert get_exit_code(path) == 2
     assert get_exit_code(path, "--accept-contradictions") == 0
     assert get_exit_code(path, "--to", EPOCH_NS) == 0
+    assert get_exit_code("--as-served", "--state-dir", tmp_path, path) == 2
+    # A converted system time has a wider interval than any answer.
+    time_ns = int(row["time_ns"])
+    path.write_text(f"{','.join(columns)}\n{time_ns},{time_ns - 50_000},{time_ns + 50_000}\n")
+    assert get_exit_code(path) == 2
 
 
 def test_two_directories_with_one_series_identifier_are_two_sources(tmp_path: Path) -> None:

@@ -11,7 +11,7 @@ from history_files import EPOCH_NS, SECOND_NS, Block, write_history
 from programs import run_program
 
 SYSTEM_ERROR_NS = 3_250_000_000
-TRUE_TIMES_NS = [EPOCH_NS + 7_000_123_000, EPOCH_NS + 2_500_000_000]
+TRUE_TIMES_NS = [EPOCH_NS + 7_000_123_000, EPOCH_NS + 6_500_000_000]
 FRAME = bytes(range(60))
 
 
@@ -100,8 +100,10 @@ def test_system_time_that_occurred_twice_is_unknown(tmp_path: Path, later_boot_i
     assert (result.returncode, "3 of 5 system times" in result.stderr) == (1, True)
 
 
-def test_system_time_near_a_step_that_was_undone_at_once_is_unknown(tmp_path: Path) -> None:
-    write_history(tmp_path, Block(0, 10), Block(10, 20, is_step_reported=True))
+def test_system_time_near_a_measured_step_is_unknown(tmp_path: Path) -> None:
+    write_history(
+        tmp_path, Block(0, 10), Block(10, 20, is_step_reported=True, system_error_ns=10_000)
+    )
     times_ns = [EPOCH_NS + second * SECOND_NS + SECOND_NS // 2 for second in (8, 9, 10)]
     text = "system_time_ns\n" + "".join(f"{time_ns}\n" for time_ns in times_ns)
     statuses = read_column(run_restamp(tmp_path, "-", text=text).stdout, "status")
@@ -217,3 +219,13 @@ def test_rows_of_a_capture_are_refused_among_those_of_an_application(state_direc
     result = run_restamp(state_directory, "-", text=text)
     assert (result.returncode, result.stdout) == (2, "")
     assert "restamp the capture" in result.stderr
+
+
+def test_boot_that_is_only_evidence_requires_the_boot_id(tmp_path: Path) -> None:
+    write_history(tmp_path, Block(0, 20, served_error_ns=100 * SECOND_NS, boot_id="next"))
+    (tmp_path / "history/0000000001.history").rename(tmp_path / "history/0000000002.history")
+    (tmp_path / "history/0000000001.evidence").write_bytes(Block(0, 20).encode_block())
+    text = f"counter\n{5 * SECOND_NS}\n"
+    result = run_restamp(tmp_path, "-", text=text)
+    assert (result.returncode, result.stdout, "--boot-id" in result.stderr) == (2, "", True)
+    assert run_restamp(tmp_path, "-", "--boot-id", "next", text=text).returncode == 0

@@ -13,7 +13,7 @@ from programs import build_command, run_program
 
 # In each, the history cannot exclude a step at 100 s.
 HISTORIES = {
-    "undone_step": [Block(0, 100), Block(100, 200, is_step_reported=True)],
+    "small_step": [Block(0, 100), Block(100, 200, is_step_reported=True, system_error_ns=10_000)],
     "downtime": [Block(0, 100), Block(110, 200)],
     "stopped": [Block(0, 100)],
 }
@@ -44,7 +44,7 @@ def test_packets_after_an_unsampled_step_back_are_unknown(
 
 
 @pytest.mark.parametrize("command", ["restamp", "merge"])
-@pytest.mark.parametrize("history", ["undone_step", "downtime"])
+@pytest.mark.parametrize("history", ["small_step", "downtime"])
 def test_packets_from_an_unsampled_step_forward_are_unknown(
     tmp_path: Path, command: str, history: str
 ) -> None:
@@ -90,26 +90,50 @@ def test_packets_after_a_sampled_step_back_are_converted(tmp_path: Path) -> None
 
 @pytest.mark.parametrize("command", ["restamp", "merge"])
 @pytest.mark.parametrize(
-    ("is_step_reported", "system_error_s", "is_converted"),
-    [(True, 0, False), (True, 1000, True), (False, 0, True)],
+    ("later_block", "is_converted"),
+    [
+        pytest.param(Block(100, 200, is_step_reported=True), False, id="undone"),
+        pytest.param(
+            Block(100, 200, is_step_reported=True, has_several_steps=True, system_error_ns=10_000),
+            False,
+            id="nearly_undone",
+        ),
+        pytest.param(
+            Block(100, 200, is_step_reported=True, system_error_ns=10_000), True, id="one_step"
+        ),
+        pytest.param(Block(110, 200, is_step_reported=True), False, id="undone_in_restart"),
+        pytest.param(
+            Block(110, 200, is_step_reported=True, system_error_ns=10**12),
+            True,
+            id="one_step_in_restart",
+        ),
+        pytest.param(
+            Block(110, 200, is_step_reported=True, has_several_steps=True, system_error_ns=10**12),
+            False,
+            id="two_steps_in_restart",
+        ),
+        pytest.param(Block(110, 200), True, id="stop"),
+        pytest.param(Block(110, 200, system_error_ns=-10_000), False, id="nearly_undone_in_stop"),
+        pytest.param(Block(110, 200, system_error_ns=10**12), False, id="uncounted_steps_in_stop"),
+        pytest.param(Block(110, 200, monotonic_offset_ns=10**12), True, id="later_namespace"),
+        pytest.param(Block(110, 200, monotonic_offset_ns=-(10**10)), True, id="earlier_namespace"),
+        pytest.param(Block(110, 200, system_error_ns=10**9, boot_id="next"), True, id="reboot"),
+    ],
 )
-def test_first_packet_is_unknown_after_a_step_that_was_undone_in_a_downtime(
-    tmp_path: Path, command: str, is_step_reported: bool, system_error_s: int, is_converted: bool
+def test_first_packet_converts_only_if_every_step_was_measured(
+    tmp_path: Path, command: str, later_block: Block, is_converted: bool
 ) -> None:
-    error_ns = system_error_s * SECOND_NS
-    restarted = Block(110, 200, is_step_reported=is_step_reported, system_error_ns=error_ns)
-    write_history(tmp_path, Block(0, 100), restarted)
-    # The packet may have arrived at 105 s, while the clock was 65 s behind.
+    write_history(tmp_path, Block(0, 100), later_block)
+    # The packet may have arrived between the two blocks' samples, while the clock was behind.
     assert find_converted(tmp_path, command, [40]) == [is_converted]
 
 
 @pytest.mark.parametrize("command", ["restamp", "merge"])
-@pytest.mark.parametrize("history", ["undone_step", "downtime"])
-def test_unsampled_step_shows_only_in_the_order_of_a_capture(
-    tmp_path: Path, command: str, history: str
+def test_exactly_undone_step_in_a_stop_shows_only_in_the_order_of_a_capture(
+    tmp_path: Path, command: str
 ) -> None:
     """The documented limit: the first packet may be from 100 s, with the clock 60 s behind."""
-    write_history(tmp_path, *HISTORIES[history])
+    write_history(tmp_path, *HISTORIES["downtime"])
     assert find_converted(tmp_path, command, [40, 150]) == [True, True]
     assert find_converted(tmp_path, command, [41, 40, 150]) == [True, False, True]
 

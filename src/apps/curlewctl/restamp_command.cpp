@@ -170,8 +170,9 @@ Result<> restamp_capture(const RestampOptions& options, InputFile file) {
   CURLEW_ASSIGN_OR_RETURN(
       IndexedHistory history,
       read_input_and_history(options, ValueKind::kSystemTime, is_regular_file, read_table));
-  if (table.get_clock_detector().has_mixed_clocks(history.get_clock_steps())) {
-    return make_input_error("{}: {}", options.input_path, MixedClockDetector::kCause);
+  if (const auto cause = table.get_clock_detector().find_refusal_cause(history.get_clock_steps(),
+                                                                       modification_ns)) {
+    return make_input_error("{}: {}", options.input_path, *cause);
   }
   if (table.get_clock_detector().may_be_tai(history.get_clock_steps(), modification_ns)) {
     fmt::print(stderr, "warning: {}: {}\n", options.input_path, MixedClockDetector::kTaiWarning);
