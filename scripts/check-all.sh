@@ -31,6 +31,7 @@ start_part planted scripts/check-promises.sh planted --seed "$seed"
 start_part stores /usr/bin/python3 -B tests/system/store_faults.py run \
   "$log_directory/stores.jsonl" --seed "$seed" --episodes 5 --pairs
 start_part stream-planted scripts/check-stream.sh --seed "$seed" --duration 15 --plant
+start_part stream-power-loss scripts/check-stream.sh --seed "$seed" --duration 120 --power-loss
 for value in false true quiet_direction; do
   options=(--pairs --duration 30 --route-floors "$value")
   start_part "stream-$value" scripts/check-stream.sh --seed "$((seed += 1))" "${options[@]}"

@@ -12,6 +12,7 @@ from pathlib import Path
 
 from fault_pairs import Pair, count_pairs, format_pairs
 
+from check_stream.disks import enter_mount_namespace
 from check_stream.faults import FaultInjector
 from check_stream.fleet import Fleet
 from check_stream.plants import check_plants
@@ -63,6 +64,8 @@ def report_workload(injector: FaultInjector, required_pairs: list[Pair]) -> list
     required_counts = ["events", "certain"]
     if required_pairs:
         required_counts += ["revisions", "deleted files"]
+    if required_pairs and injector.fleet.route_floors:
+        required_counts.append("route_compensated")
     return [
         *(name for name in required_counts if not counts[name]),
         *(f"the pair {pair}" for pair in required_pairs if pair not in pair_counts),
@@ -70,7 +73,7 @@ def report_workload(injector: FaultInjector, required_pairs: list[Pair]) -> list
 
 
 def run_check(fleet: Fleet, options: argparse.Namespace) -> bool:
-    fleet.start_all()
+    fleet.start_all(options.power_loss)
     injector = FaultInjector(fleet)
     required_pairs = list_required_pairs(bool(fleet.record.lost_host)) if options.pairs else []
     Schedule(injector).run_faults(required_pairs, options.duration)
@@ -106,8 +109,11 @@ def main() -> int:
     parser.add_argument("--route-floors", choices=ROUTE_FLOORS, default="false")
     variants = parser.add_mutually_exclusive_group()
     variants.add_argument("--host-disk", action="store_true", help="let one host lose its disk")
+    variants.add_argument("--power-loss", action="store_true", help="drop unsynced writes; as root")
     variants.add_argument("--plant", action="store_true", help="also check planted violations")
     options = parser.parse_args()
+    if options.power_loss:
+        enter_mount_namespace()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     directory = Path(tempfile.mkdtemp(prefix="curlew-stream-"))
     print(f"Seed {options.seed}. The files stay in {directory} if the check fails.", flush=True)

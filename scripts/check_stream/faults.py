@@ -1,9 +1,11 @@
 """The faults of a fleet, and the deletion of files that the manual permits."""
 
 import contextlib
+import os
 import random
 import resource
 import shutil
+import signal
 import subprocess
 import threading
 import time
@@ -13,7 +15,11 @@ from pathlib import Path
 from fault_pairs import FaultPeriod
 from programs import pause_processes, start_program, wait_until
 
+from check_stream.disks import sync_directory
 from check_stream.fleet import DAEMONS, HOST_RATES, SERIES, Fleet
+
+# A writer syncs twice a second. The rest allows for a loaded disk.
+MAX_SYNC_DELAY_NS = 2 * 10**9
 
 
 def get_component(name: str) -> str:
@@ -29,6 +35,8 @@ class FaultInjector:
         self.fleet = fleet
         self.deletion_lock = threading.Lock()
         self.deletion_count = 0
+        self.listing_lock = threading.Lock()  # `list-merged` keeps a host's disk busy.
+        self.is_power_loss_due = threading.Event()
         self.periods: list[FaultPeriod] = []
 
     def log_event(self, kind: str, details: object) -> None:
@@ -48,6 +56,8 @@ class FaultInjector:
             context = self.fail_writes(node)
         elif kind == "replacement":
             context = self.replace_writer(node, generator.choice(SERIES))
+        elif kind == "power loss":
+            context = self.cut_power(node)
         elif kind == "kill":
             context = self.stop_processes(node, kind, names)
         else:
@@ -90,6 +100,27 @@ class FaultInjector:
                     f"{name} exited with code {process.returncode} after a write error"
                 )
         self.fleet.start_process(name)
+
+    @contextlib.contextmanager
+    def cut_power(self, node: str) -> Iterator[None]:
+        fleet = self.fleet
+        names = fleet.list_processes(node)
+        self.is_power_loss_due.set()
+        with self.listing_lock, fleet.disk_lock:
+            self.is_power_loss_due.clear()
+            start_ns = time.time_ns() - MAX_SYNC_DELAY_NS
+            for name in names:
+                os.killpg(fleet.processes[name][0].pid, signal.SIGSTOP)
+            with fleet.disks[node].cut_power():
+                for name in names:
+                    fleet.kill_process(name)
+            if node in HOST_RATES:
+                fleet.power_losses.append((node, start_ns, time.time_ns()))
+            paths = (fleet.directory / node).glob("slices/*/*.manifest.next")
+            fleet.unrenamed_paths |= {path.with_suffix("") for path in paths}
+        yield
+        for name in names:
+            fleet.start_process(name)
 
     @contextlib.contextmanager
     def replace_writer(self, host: str, series: str) -> Iterator[None]:
@@ -161,7 +192,7 @@ class FaultInjector:
         ) as process:
             output = None
             while output is None:
-                if is_cancelled():
+                if is_cancelled() or self.is_power_loss_due.is_set():
                     return
                 with contextlib.suppress(subprocess.TimeoutExpired):
                     output, _ = process.communicate(timeout=1)
@@ -174,6 +205,8 @@ class FaultInjector:
                 elif host == self.fleet.record.lost_host and path.name in self.fleet.restored_names:
                     path.unlink()  # The batch merge has its original.
                 else:
-                    path.rename(archive / path.name)
+                    shutil.move(path, archive / path.name)
                 self.deletion_count += 1
                 self.log_event("deletion", path)
+            if host in self.fleet.disks:  # Otherwise a file could return beside its archived copy.
+                sync_directory(self.fleet.directory / host)

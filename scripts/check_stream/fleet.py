@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import json
 import random
+import shutil
 import socket
 import subprocess
 import sys
@@ -21,6 +22,7 @@ from check_promises.workload.session import Session
 from programs import (
     PROGRAM_DIRECTORY,
     Process,
+    build_command,
     find_free_port,
     run_program,
     start_program,
@@ -29,6 +31,7 @@ from programs import (
 from stream_servers import build_server_block, get_client_options, make_certificates, start_nginx
 
 from check_stream import record
+from check_stream.disks import Disk
 from check_stream.network import Network
 
 # Events a second of each of a host's two writers. The last host is in a detour.
@@ -70,6 +73,10 @@ class Fleet(contextlib.ExitStack):
         self.manifest_bytes: dict[tuple[str, int], bytes] = {}
         self.reader_runs: dict[str, record.ReaderRun] = {}
         self.time_networks: dict[str, PrivateNetwork] = {}
+        self.disks: dict[str, Disk] = {}  # Of the nodes that can lose power.
+        # A power loss has undone the last rename of these manifests, which their merger repeats.
+        self.unrenamed_paths: set[Path] = set()
+        self.power_losses: list[tuple[str, int, int]] = []  # The host, and the times of its loss.
         self.lost_disk_count = 0
         self.restored_names: set[str] = set()  # Of the stamp files that the lost host's disk got.
         # A stopped server's port must not be taken by another program.
@@ -96,13 +103,16 @@ class Fleet(contextlib.ExitStack):
             *self.reader_names,
         ]
 
-    def start_all(self) -> None:
+    def start_all(self, loses_power: bool) -> None:
         make_certificates(self.certificates)
         (self.directory / "logs").mkdir()
-        self.callback(self.kill_processes)
-        self.start_daemons()
         for node in self.addresses:
             (self.directory / node).mkdir()
+            if loses_power and node != self.mergers[0]:
+                self.disks[node] = Disk(self.directory / node)
+                self.callback(self.disks[node].unmount_image)
+        self.callback(self.kill_processes)
+        self.start_daemons()
         for name in self.process_names:
             if name in self.reader_names:  # A reader exits if it finds no merger at its start.
                 wait_until(lambda: any(self.directory.glob("merger?/status")), "a merger's status")
@@ -172,6 +182,8 @@ class Fleet(contextlib.ExitStack):
                 *("--output-dir", self.directory / node, "--index", self.mergers.index(node)),
                 *("--threads=2", "--takeover-timeout=1s", f"--max-memory-mib={MAX_MEMORY_MIB}"),
                 *self.list_merger_options(node),
+                # A reboot that no merger has seen looks like a rollback, and these have none.
+                *(["--accept-reboots-before", start_ns + 10**15] if self.disks else []),
             ]
         if role in SERIES:
             source_index = self.record.sources.index(f"{node}/{role}.stamps")
@@ -219,8 +231,10 @@ class Fleet(contextlib.ExitStack):
             context = start_nginx(self.directory / name, block, address)
         else:
             log = stack.enter_context((self.directory / f"logs/{name}.log").open("a"))
-            program, *arguments = self.build_arguments(node, role)
-            context = start_program(str(program), *arguments, stdin=subprocess.PIPE, stderr=log)
+            command = build_command(*self.build_arguments(node, role))
+            if node in HOST_RATES and node in self.disks:
+                command = self.disks[node].wrap_command(command)
+            context = start_program(*command, stdin=subprocess.PIPE, stderr=log)
         self.processes[name] = (stack.enter_context(context), stack)
 
     def kill_process(self, name: str) -> None:
@@ -263,7 +277,7 @@ class Fleet(contextlib.ExitStack):
     def record_manifest(self, merger: str, index: int) -> None:
         key = (self.disk_names[merger], index)
         path = self.get_manifest_path(merger, index)
-        if (encoded := read_file(path)) == self.manifest_bytes.get(key, b""):
+        if (encoded := self.read_manifest(path)) == self.manifest_bytes.get(key, b""):
             return
         if not encoded:
             self.record_removal(key)
@@ -271,7 +285,7 @@ class Fleet(contextlib.ExitStack):
         manifest = record.decode_manifest(encoded)
         layers = [*manifest.lower_layers, manifest[:3]]
         contents = [read_file(path.with_suffix(f".{layer[0]:016x}.slice")) for layer in layers]
-        if read_file(path) != encoded:
+        if self.read_manifest(path) != encoded:
             return
         is_intact = [(len(data), zlib.crc32(data)) for data in contents] == [
             layer[1:] for layer in layers
@@ -290,10 +304,17 @@ class Fleet(contextlib.ExitStack):
             if other == index
         }
         for merger, name in self.disk_names.items():
-            copies[name] = read_file(self.get_manifest_path(merger, index))
+            copies[name] = self.read_manifest(self.get_manifest_path(merger, index))
         del copies[key[0]]
         manifests = [record.decode_manifest(encoded) for encoded in copies.values() if encoded]
         self.record.removals.append((key, removed, manifests))
+
+    def read_manifest(self, path: Path) -> bytes:
+        if path in self.unrenamed_paths:
+            if encoded := read_file(path.with_suffix(".manifest.next")):
+                return encoded
+            self.unrenamed_paths.remove(path)
+        return read_file(path)
 
     def get_manifest_path(self, merger: str, index: int) -> Path:
         return self.directory / merger / f"slices/{index // 1000}/{index}.manifest"
@@ -301,7 +322,7 @@ class Fleet(contextlib.ExitStack):
     def merge_files(self, name: str, patterns: list[str]) -> record.Array:
         """Returns the batch merge of the files, each in a directory with its host's name."""
         directory = self.directory / name
-        link_paths = []
+        copy_paths = []
         for pattern in patterns:
             for path in sorted(self.directory.glob(f"{pattern}/*.stamps")):
                 if (
@@ -316,12 +337,12 @@ class Fleet(contextlib.ExitStack):
                     and disk.isdecimal()
                     and int(disk) < self.lost_disk_count
                 )
-                link_paths.append(Path(disk if is_earlier else "", host, path.name))
-                (directory / link_paths[-1]).parent.mkdir(parents=True, exist_ok=True)
-                (directory / link_paths[-1]).hardlink_to(path)
+                copy_paths.append(Path(disk if is_earlier else "", host, path.name))
+                (directory / copy_paths[-1]).parent.mkdir(parents=True, exist_ok=True)
+                shutil.copyfile(path, directory / copy_paths[-1])
         result = run_program(
             *("curlewctl", "merge", "--as-served", "--format=npy", "--wide", "--json"),
-            *("--output=events.npy", *link_paths),
+            *("--output=events.npy", *copy_paths),
             cwd=directory,
         )
         (directory / "summary.json").write_text(result.stderr)
@@ -337,6 +358,16 @@ class Fleet(contextlib.ExitStack):
             np.fromfile(path, record.APPEND_TYPE) for path in self.directory.glob("logs/*.appends")
         ]
         self.record.appends = np.sort(np.concatenate(logs), order="event_id")
+        for host, start_ns, end_ns in self.power_losses:
+            appends = self.record.appends
+            names = np.array(self.record.sources)[
+                appends["event_id"] >> np.uint64(record.SOURCE_SHIFT)
+            ]
+            times_ns = appends["append_time_ns"]
+            is_unsynced = (
+                np.char.startswith(names, host) & (start_ns < times_ns) & (times_ns < end_ns)
+            )
+            self.record.unsynced_ids += appends["event_id"][is_unsynced].tolist()
         self.record.batch_events = self.merge_files("batch", ["host?", "archive/*/*", "lost/*/*"])
         if any(self.directory.glob("lost/*/*/*.stamps")):
             self.record.lost_ids = np.sort(self.merge_files("lost-batch", ["lost/*/*"])["event_id"])

@@ -72,6 +72,8 @@ class Record:
     # The batch merge of all files that were ever written, and the events that it has of lost disks.
     batch_events: Array = dataclasses.field(default_factory=lambda: np.zeros(0))
     lost_ids: Array = dataclasses.field(default_factory=lambda: np.zeros(0, "<u8"))
+    # The events that were appended too shortly before a power loss to be durable.
+    unsynced_ids: list[int] = dataclasses.field(default_factory=list)
     lost_host: str = ""
     disk_loss_ns: int = 0  # When that host's new index existed.
     readers: list[ReaderRun] = dataclasses.field(default_factory=list)

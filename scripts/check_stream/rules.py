@@ -9,8 +9,9 @@ from check_stream.record import NO_TIME, SLICE_NS, SOURCE_SHIFT, Array, ReaderRu
 
 Violations = Iterator[tuple[str, str]]
 
-# An event that is appended within this time precedes the watermark, whose delay is 100 ms.
-MAX_APPEND_DELAY_NS = 80_000_000
+# An event that is appended within this time precedes the watermark. That is its delay of 100 ms,
+# less the most by which the detour of 3 ms can advance an estimate.
+MAX_APPEND_DELAY_NS = 97_000_000
 MEMORY_LIMIT_MIB = 128  # --max-memory-mib, and as much for the program and its connections.
 # A running reader only has to satisfy these in the end.
 FINAL_RULES = ("final_events", "final_state", "copies")
@@ -51,6 +52,7 @@ def check_batch_merge(record: Record) -> Violations:
     events = record.batch_events
     appends = find_appends(record, events)
     confirmed_ids = record.appends["event_id"][record.appends["append_time_ns"] != 0]
+    confirmed_ids = np.setdiff1d(confirmed_ids, np.array(record.unsynced_ids, "<u8"))
     if len(absent_ids := np.setdiff1d(confirmed_ids, events["event_id"])):
         yield "confirmed", f"the files lack the confirmed events {absent_ids}"
     is_wrong = appends["event_id"] != events["event_id"]

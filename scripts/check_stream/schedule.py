@@ -68,9 +68,10 @@ class Schedule:
             def delete_files() -> None:
                 while concurrent.futures.wait(futures, timeout=1).not_done:
                     for host in HOST_RATES:
-                        self.injector.delete_merged_files(
-                            host, lambda: all(future.done() for future in futures)
-                        )
+                        with self.injector.listing_lock:
+                            self.injector.delete_merged_files(
+                                host, lambda: all(future.done() for future in futures)
+                            )
 
             all_futures = [*futures, executor.submit(delete_files)]
             timeout_s = 0.1
@@ -112,6 +113,7 @@ class Schedule:
         kinds += ["empty disk", "old disk"] if node in self.disk_nodes else []
         kinds += ["replacement"] if node in HOST_RATES else []
         kinds += ["write error"] if node in self.fleet.mergers else []
+        kinds += ["power loss"] * 3 if node in self.fleet.disks else []
         names = self.fleet.list_processes(node)
         names = generator.sample(names, generator.randint(1, len(names)))
         with self.injector.apply_fault(node, generator.choice(kinds), names, generator):
