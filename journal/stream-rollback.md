@@ -46,12 +46,12 @@ honest host. These failed, and each has a regression test.
 | A host that lagged by more than the retention deferred the others' revisions until their slices had expired. | Only a lag of under half of the retention defers them. |
 
 The runs alone would not do for an older listing, because a publisher that is restored with its memory can continue its run. Several independent caches for one
-source can still look like a host that advances.
+source [also advance](bug-caches-get-index-rejected.md), so each listing now has a nonce.
 
 ## A rollback that no merger observed
 
 If no merger read the host between the snapshot and the rollback, every byte that exists afterwards is the same as after a power loss in a partition. Release 0.6.0 took the lost time as idle.
-A gap for every reboot would stop the readers of 4,000 hosts every 11 minutes. So the downtime now has an *unproved* gap only if a boot left a writer unclosed over a second past the last
+A gap for every reboot would stop the readers of 4,000 hosts every 11 minutes. So the downtime now has an *unproved* gap only if a boot left a writer or the publisher unclosed over a second past the last
 watermark that any merger had observed. `observations` has that watermark for each boot. A peer's observation ends the gap, and so does `--accept-reboots-before`, for all hosts and mergers at once.
 
 The first attempt counted every listing of the old boot. `test_stream_reboot.py` then found no gap: until the publisher starts, the host serves the snapshot's listing, which has exactly that writer's watermark.
@@ -70,6 +70,13 @@ Marking the time from the snapshot on was rejected: it would also mark the slice
 
 ## What remains
 
-- An unobserved rollback to a snapshot without an open writer gives the bytes of a host that was idle and then shut down. One that restores the memory too gives those of a paused host. The manual therefore still asks for `curlew-index` to be deleted after a rollback.
-- `observations` keeps 8 boots of each host, because it is written twice a second. After 8 more, an observed power loss counts as unobserved. That matters only to a slice that is then recomputed, and `--accept-reboots-before` ends its gap.
-- Two caches that serve the listings 10 and 11 after a merger has read 20 give the inputs of a host that was restored with its memory at 10. Accepting the index once it passes 20 would accept that host too, so it stays rejected, and the manual forbids caches.
+In each row, both worlds give the host the same bytes and the mergers the same observations.
+
+| The harmless world | The world with a loss | We report |
+| --- | --- | --- |
+| An idle host is shut down while no merger reads it. | It is rolled back to a snapshot from that shutdown. | No gap |
+| A cut-off host is paused, or its publisher crashes and restarts. | It is restored with its memory, or its volume is rolled back without a reboot. | No gap |
+| A host loses power, and overloaded mergers miss its last second. | The mergers lose sight of it, and it is rolled back to a snapshot from a second later. | A gap |
+| A writer is killed seconds after the publisher has stopped. | The host is rolled back to a snapshot from between those two. | A gap |
+
+The first two are routine, so the manual still asks for `curlew-index` to be deleted after a rollback. `DowntimeIsAGapUntilAPeerHasObservedTheEndOfTheBoot` has the third.

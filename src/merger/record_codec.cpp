@@ -147,7 +147,7 @@ void visit_fields(MaybeConst<StreamSettings> auto& settings, auto& visitor) {
 void visit_fields(MaybeConst<ObservedListing> auto& listing, auto& visitor) {
   visitor(listing.index_id, listing.run_id, listing.sequence_number);
   if constexpr (!kIsVersion1<decltype(visitor)>) {
-    visitor(listing.watermark_ns);
+    visitor(listing.watermark_ns, listing.nonce);
   }
 }
 

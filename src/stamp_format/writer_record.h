@@ -19,6 +19,8 @@ struct WriterRecord {
   /// No block counts a refusal yet, or the caller may still retry it. It is final at the writer's
   /// end.
   static constexpr std::uint16_t kHasPendingRefusal = 8;
+  /// The process has called exit(), and written no event since.
+  static constexpr std::uint16_t kHasExited = 16;
 
   std::uint32_t checksum = 0;  ///< Also covers the writer's identifier and the file's index.
   BlockKind last_block_kind = BlockKind::kOrdinary;

@@ -98,7 +98,8 @@ Result<> store_placement(const std::filesystem::path& directory, std::uint64_t w
 }
 
 Result<Placement> place_counter_events(const IndexUpdate& update,
-                                       const stamp_format::FileHeader& header) {
+                                       const stamp_format::FileHeader& header,
+                                       bool precedes_index) {
   const std::filesystem::path& directory = update.directory.get_path();
   CURLEW_ASSIGN_OR_RETURN(Placement placement, load_placement(directory, header.writer_id));
   if (placement.has_value()) {
@@ -107,6 +108,9 @@ Result<Placement> place_counter_events(const IndexUpdate& update,
     return placement;
   }
   CURLEW_ASSIGN_OR_RETURN(placement, choose_placement(update, header));
+  if (precedes_index && placement.initial_time_ns != stamp_format::kNoTimeNs) {
+    return Placement{.initial_time_ns = kOmittedEventTimeNs};
+  }
   if (placement.has_value()) {
     CURLEW_RETURN_IF_ERROR(store_placement(directory, header.writer_id, placement));
   }

@@ -224,8 +224,16 @@ Result<bool> FileIndexer::index_block(IndexUpdate& update, WriterPosition& posit
   const BlockHeader& header = block.header;
   if (header.totals.counter_event_count > previous_.totals.counter_event_count &&
       !position.placement.has_value()) {
+    const bool precedes_index =
+        position.reindexed_end_ns != kNoTimeNs && position.reindexed_end_ns < update.index.start_ns;
     CURLEW_ASSIGN_OR_RETURN(position.placement,
-                            place_counter_events(update, file_.get_file().header));
+                            place_counter_events(update, file_.get_file().header, precedes_index));
+    if (position.placement.initial_time_ns == kOmittedEventTimeNs) {
+      update.warnings.push_back(fmt::format(
+          "{}: its events without a time precede the index, so they are omitted; a new index with "
+          "--since lists them",
+          file_.get_file().name));
+    }
     position.placement.checksum = 0;
     if (!position.placement.has_value()) {
       return false;
@@ -279,8 +287,9 @@ bool FileIndexer::add_ranges(IndexUpdate& update, WriterPosition& position,
       header.totals.max_time_ns < add_time_offset(header.min_time_ns, kIndexIntervalNs)) {
     add_range(header.min_time_ns, header.totals.max_time_ns);
   } else {
-    const std::vector<std::int64_t> times_ns = decode_times(header, payload, file);
+    std::vector<std::int64_t> times_ns = decode_times(header, payload, file);
     is_valid = !times_ns.empty();
+    std::erase(times_ns, kOmittedEventTimeNs);
     for (auto first = times_ns.begin(), last = first; first != times_ns.end(); first = last) {
       last = std::upper_bound(first, times_ns.end(), add_time_offset(*first, kIndexIntervalNs));
       add_range(*first, last[-1]);

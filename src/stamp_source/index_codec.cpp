@@ -196,7 +196,7 @@ void visit_fields(MaybeConst<ListedLoss> auto& loss, auto& visitor) {
 
 void visit_fields(MaybeConst<HostBoot> auto& boot, auto& visitor) {
   visitor(boot.boot_key, boot.first_watermark_ns, boot.unclosed_watermark_ns,
-          boot.max_writer_watermark_ns);
+          boot.max_writer_watermark_ns, boot.follows_unlisted_boot);
 }
 
 Bytes encode_stamp_index(const StampIndex& index) {
@@ -212,7 +212,8 @@ Bytes encode_stamp_index(const StampIndex& index) {
         for (const auto& [id, indexed] : index.files) {
           encode_indexed_file(indexed, encoder, writer);
         }
-        encoder(index.runs, index.losses, index.boots, index.start_ns);
+        encoder(index.runs, index.losses, index.boots, index.start_ns, index.nonces,
+                index.is_stopped);
       });
 }
 
@@ -240,9 +241,10 @@ Result<StampIndex> decode_stamp_index(ByteView bytes, std::optional<StreamInterv
       reader.require_valid(index.runs.size() <= kMaxPublisherRunCount);
     }
     if (version >= 3) {
-      decoder(index.losses, index.boots, index.start_ns);
+      decoder(index.losses, index.boots, index.start_ns, index.nonces, index.is_stopped);
       reader.require_valid(index.losses.size() <= kMaxLossCount &&
                            index.boots.size() <= kMaxBootCount &&
+                           index.nonces.size() <= kMaxListingNonceCount &&
                            std::ranges::all_of(index.losses, [](const ListedLoss& loss) {
                              return loss.begin_offset < loss.end_offset &&
                                     loss.end_offset <= ListedLoss::kUnknownOffset;

@@ -27,11 +27,29 @@ constexpr std::uint64_t kCheckpointInterval = 100;
 constexpr std::uint64_t kPruningInterval = 10;
 /// In each update. The pages of a day take 4.5 s.
 constexpr std::size_t kCheckedPageCount = 32;
-/// Only its entry shows that a complete slice lacks a late event. So a page outlasts its files
-/// until this long after its last late entry.
-constexpr std::int64_t kLateEntryRetentionNs = std::int64_t{30} * 86'400 * 1'000'000'000;
+constexpr std::int64_t kDayNs = 86'400'000'000'000;
+/// Only its entry shows that a complete slice lacks a late event, so its page stays this long.
+constexpr std::int64_t kLateEntryRetentionNs = 30 * kDayNs;
+/// A page whose gap the listing cannot keep apart outlasts its files by this time, in which the
+/// mergers complete the slices between the gaps.
+constexpr std::int64_t kInexactPruningDelayNs = kDayNs;
 constexpr const char* kCopyWarning =
     "the index is a copy, as from a backup, and may be out of date, so a new one starts";
+
+/// Returns the times of a page's events, which may be an empty interval. A merger may still lack
+/// the page's other times, as of an idle host that is cut off.
+StreamInterval find_entry_interval(const StampIndex& page) {
+  StreamInterval interval{INT64_MAX, INT64_MIN};
+  for (const auto& [id, indexed] : page.files) {
+    for (const IndexEntry& entry : indexed.entries) {
+      if (entry.end_offset != 0) {  // The mark of a writer's death has no events to lose.
+        interval =
+            unite_intervals(interval, get_cell_interval(entry.cell_number, entry.cell_number));
+      }
+    }
+  }
+  return interval;
+}
 
 class DirectoryPublisher final : public StampPublisher {
  public:
@@ -63,7 +81,8 @@ class DirectoryPublisher final : public StampPublisher {
     }
     // Release 0.6.0 kept the placements only here.
     for (const auto& [writer_id, position] : checkpoint.value_or(IndexCheckpoint{}).writers) {
-      if (position.placement.has_value()) {
+      if (position.placement.has_value() &&
+          position.placement.initial_time_ns != kOmittedEventTimeNs) {
         CURLEW_RETURN_IF_ERROR(
             store_placement(directory_.get_path(), writer_id, position.placement));
       }
@@ -99,6 +118,7 @@ class DirectoryPublisher final : public StampPublisher {
       store_.remove_other_pages(index_);
     }
     index_.add_boot(boot_key_, host_watermark_ns);
+    index_.is_stopped = false;
     update_run(host_watermark_ns);
     CURLEW_RETURN_IF_ERROR(move_entries_to_pages(update));
     CURLEW_RETURN_IF_ERROR(directory_.scan_files());
@@ -114,11 +134,7 @@ class DirectoryPublisher final : public StampPublisher {
     CURLEW_ASSIGN_OR_RETURN(const auto unused_page, examine_next_page(update));
     record_late_changes(std::move(update.late_intervals));
     index_.watermark_ns = std::max(index_.watermark_ns, round_watermark(watermark_ns));
-    if (index_ != published_) {
-      ++index_.sequence_number;
-      CURLEW_RETURN_IF_ERROR(store_.save_listing(index_));
-      published_ = index_;
-    }
+    CURLEW_RETURN_IF_ERROR(publish_changes());
     if (unused_page) {
       store_.remove_page(*unused_page);
     }
@@ -130,7 +146,23 @@ class DirectoryPublisher final : public StampPublisher {
     return PublicationReport{update.remaining_entry_count <= 0, std::move(update.warnings)};
   }
 
+  Result<> record_stop() override {
+    index_.is_stopped = true;
+    return publish_changes();
+  }
+
  private:
+  Result<> publish_changes() {
+    if (index_ != published_) {
+      std::random_device device;
+      index_.advance_sequence_number(
+          std::uniform_int_distribution<std::uint32_t>(1, kMaxListingNonce)(device));
+      CURLEW_RETURN_IF_ERROR(store_.save_listing(index_));
+      published_ = index_;
+    }
+    return {};
+  }
+
   void begin_index(std::int64_t start_ns) {
     std::random_device device;
     index_ = published_ = {};
@@ -303,7 +335,7 @@ class DirectoryPublisher final : public StampPublisher {
             .first->second.entries.push_back(entry);
         if (entry.end_offset != 0 &&
             index_.has_late_change(get_cell_interval(entry.cell_number, entry.cell_number))) {
-          addition.watermark_ns = index_.watermark_ns;
+          addition.watermark_ns = add_time_offset(index_.watermark_ns, kLateEntryRetentionNs);
         }
         index_.paged_end_ns =
             std::max(index_.paged_end_ns, get_cell_interval(0, entry.cell_number).end_ns);
@@ -348,7 +380,7 @@ class DirectoryPublisher final : public StampPublisher {
     if (numbers.empty()) {
       return std::nullopt;
     }
-    CURLEW_ASSIGN_OR_RETURN(const auto page, load_page_with_current_names(update, numbers[0]));
+    CURLEW_ASSIGN_OR_RETURN(auto page, load_page_with_current_names(update, numbers[0]));
     // A gap in the place of the page would outlast the repair of a loss.
     const auto awaits_repair = [interval = get_page_interval(numbers[0])](const ListedLoss& loss) {
       return loss.begin_offset != 0 &&
@@ -356,28 +388,20 @@ class DirectoryPublisher final : public StampPublisher {
                                 add_time_offset(loss.interval.end_ns, kLossMarginNs)});
     };
     if (pruning_time_ns_ > std::min(index_.watermark_ns, index_.paged_end_ns) ||
-        (page &&
-         add_time_offset(page->watermark_ns, kLateEntryRetentionNs) > index_.watermark_ns) ||
+        (page && page->watermark_ns > index_.watermark_ns) ||
         (page && std::ranges::any_of(index_.losses, awaits_repair)) ||
         (page && std::ranges::any_of(page->files, [this](const auto& entry) {
            return directory_.get_files().contains(entry.first);
          }))) {
       return std::nullopt;
     }
-    index_.remove_page(numbers[0]);
-    // A merger may still lack the times without entries, as of an idle host that is cut off.
-    StreamInterval gap = get_page_interval(numbers[0]);
-    if (page) {
-      std::swap(gap.begin_ns, gap.end_ns);
-      for (const auto& [id, indexed] : page->files) {
-        for (const IndexEntry& entry : indexed.entries) {
-          if (entry.end_offset != 0) {  // The mark of a writer's death has no events to lose.
-            const StreamInterval cell = get_cell_interval(entry.cell_number, entry.cell_number);
-            gap = {std::min(gap.begin_ns, cell.begin_ns), std::max(gap.end_ns, cell.end_ns)};
-          }
-        }
-      }
+    const StreamInterval gap = page ? find_entry_interval(*page) : get_page_interval(numbers[0]);
+    if (page && page->watermark_ns == stamp_format::kNoTimeNs && !index_.has_space_for_gap(gap)) {
+      page->watermark_ns = add_time_offset(index_.watermark_ns, kInexactPruningDelayNs);
+      CURLEW_RETURN_IF_ERROR(store_.save_index(format_page_name(numbers[0]), *page));
+      return std::nullopt;
     }
+    index_.remove_page(numbers[0]);
     index_.add_gap(gap);
     return numbers[0];
   }

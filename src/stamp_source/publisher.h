@@ -40,6 +40,9 @@ class StampPublisher {
   /// they wait until it has a value. After an error, open the publisher again.
   [[nodiscard]] virtual Result<PublicationReport> update_listing(
       std::int64_t host_watermark_ns, const stamp_format::ReferencePoint& host_reference) = 0;
+
+  /// Call it after the last update. A reboot without it may be a rollback to a snapshot.
+  [[nodiscard]] virtual Result<> record_stop() = 0;
 };
 
 }  // namespace curlew

@@ -8,7 +8,8 @@ namespace {
 
 /// Of each list.
 constexpr std::size_t kMaxObservationCount = 16;
-constexpr std::size_t kMaxObservedBootCount = 8;
+/// Each boot of a listing may need its predecessor.
+constexpr std::size_t kMaxObservedBootCount = kMaxBootCount + 2;
 /// How far a writer's watermark can be ahead of the last listing that a connected merger has read,
 /// in addition to the time between two listings.
 constexpr std::int64_t kMaxPublicationDelayNs = 500'000'000;
@@ -80,6 +81,21 @@ void RollbackDetector::add_boot(const ObservedBoot& boot) {
   }
 }
 
+// The observation of the next boot proves all that one of its predecessor does, except the downtime
+// between the two.
+void RollbackDetector::remove_unneeded_boots(const StampIndex& listing) {
+  for (std::size_t index = 1; index < listing.boots.size(); ++index) {
+    const HostBoot& next = listing.boots[index];
+    if (next.unclosed_watermark_ns == stamp_format::kNoTimeNs &&
+        listing.watermark_ns > next.first_watermark_ns &&
+        std::ranges::count(boots_, next.boot_key, &ObservedBoot::boot_key) != 0) {
+      std::erase_if(boots_, [&](const ObservedBoot& boot) {
+        return boot.boot_key == listing.boots[index - 1].boot_key;
+      });
+    }
+  }
+}
+
 // Until its publisher has started, a host that was rolled back serves the snapshot's listing. So a
 // watermark counts only if it has kept pace with the time since the previous one.
 void RollbackDetector::observe_watermark(const ObservedBoot& boot, SteadyTime request_time) {
@@ -112,11 +128,27 @@ std::vector<StreamInterval> RollbackDetector::list_unproved_gaps(
                                 &HostBoot::boot_key) == 0;
     };
     if (boot->unclosed_watermark_ns != stamp_format::kNoTimeNs && gap.begin_ns < gap.end_ns &&
-        std::ranges::none_of(boots_, proves_end)) {
+        (boot->follows_unlisted_boot || std::ranges::none_of(boots_, proves_end))) {
       gaps.push_back(gap);
     }
   }
   return gaps;
+}
+
+bool RollbackDetector::Observation::check_older_listing(const StampIndex& current) {
+  first_stale_number = first_stale_number.value_or(current.sequence_number);
+  if (current.sequence_number <= *first_stale_number) {
+    return false;
+  }
+  needs_nonce = true;
+  // No cache has an older listing with a later watermark.
+  return listing.nonce == 0 || current.watermark_ns > listing.watermark_ns;
+}
+
+bool RollbackDetector::Observation::check_later_listing(const StampIndex& current) const {
+  const std::uint32_t nonce = listing.nonce != 0 ? current.find_nonce(listing.sequence_number) : 0;
+  return current.find_run_id(listing.sequence_number).value_or(listing.run_id) != listing.run_id ||
+         (nonce != 0 ? nonce != listing.nonce : needs_nonce);
 }
 
 Result<> RollbackDetector::check_listing(const StampIndex& listing, SteadyTime request_time,
@@ -126,21 +158,20 @@ Result<> RollbackDetector::check_listing(const StampIndex& listing, SteadyTime r
   std::uint64_t expected_number = 0;
   bool has_unlisted_run = false;
   bool has_listed_run = false;
-  for (auto& [observed, time, first_stale_number] : observations_) {
+  for (Observation& observation : observations_) {
+    const ObservedListing& observed = observation.listing;
     if (observed.index_id != index_id) {
       continue;
     }
     bool is_lost = false;
     if (observed.sequence_number <= number) {
       const std::optional<std::uint32_t> run_id = listing.find_run_id(observed.sequence_number);
-      is_lost = run_id.value_or(observed.run_id) != observed.run_id;
+      is_lost = observation.check_later_listing(listing);
+      observation.needs_nonce = false;
       has_listed_run = has_listed_run || run_id.has_value();
       has_unlisted_run = has_unlisted_run || (!run_id && observed.run_id != 0);
-    } else if (time < request_time) {
-      // A cache repeats one old listing until it reads the current one. Only a host that was rolled
-      // back advances below an observed listing.
-      first_stale_number = first_stale_number.value_or(number);
-      is_lost = number > *first_stale_number;
+    } else if (observation.time < request_time) {
+      is_lost = observation.check_older_listing(listing);
       expected_number = std::max(expected_number, observed.sequence_number);
     }
     if (is_lost) {
@@ -180,11 +211,12 @@ Result<> RollbackDetector::check_listing(const StampIndex& listing, SteadyTime r
                                          : is_rejected(observed.index_id);
   });
   add_listing({index_id, listing.find_run_id(durable_number).value_or(0), durable_number,
-               listing.watermark_ns},
+               listing.watermark_ns, listing.find_nonce(durable_number)},
               now);
   const HostBoot boot = listing.boots.empty() ? HostBoot{} : listing.boots.back();
   observe_watermark({boot.boot_key, std::max(listing.watermark_ns, boot.max_writer_watermark_ns)},
                     request_time);
+  remove_unneeded_boots(listing);
   return {};
 }
 

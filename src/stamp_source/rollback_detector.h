@@ -14,9 +14,9 @@
 // before its request, by any merger. An index that has diverged from such a listing, or that was
 // replaced, is rejected permanently. A listing that is only older may be from a cache.
 //
-// Invariant: the downtime of a reboot that left a writer unclosed is an unproved gap, unless a
-// merger observed the host until that writer's last watermark. A power loss in a partition gives
-// the same listings as a rollback.
+// Invariant: the downtime of a reboot that left a writer or the publisher unclosed is an unproved
+// gap, unless a merger observed the host until its last watermark. A power loss in a partition
+// gives the same listings as a rollback.
 
 namespace curlew {
 
@@ -34,6 +34,7 @@ struct ObservedListing {
   std::uint32_t run_id = 0;
   std::uint64_t sequence_number = 0;
   std::int64_t watermark_ns = 0;  ///< Of the listing that was read.
+  std::uint32_t nonce = 0;        ///< 0 for an index of version 2.
 
   bool operator==(const ObservedListing&) const = default;
 };
@@ -82,12 +83,22 @@ class RollbackDetector {
     ObservedListing listing;
     SteadyTime time;  ///< A request from before this time may return an older listing.
     std::optional<std::uint64_t> first_stale_number;  ///< The first lower one since `time`.
+    /// The source has advanced below the listing, as several caches or a restored host do.
+    bool needs_nonce = false;
+
+    /// Returns whether the source has lost the listing. `current` was requested after `time`, and
+    /// has a lower sequence number.
+    [[nodiscard]] bool check_older_listing(const StampIndex& current);
+    /// The same for any `current` whose sequence number is not lower.
+    [[nodiscard]] bool check_later_listing(const StampIndex& current) const;
   };
 
   void add_listing(const ObservedListing& listing, SteadyTime now);
   void observe_watermark(const ObservedBoot& boot, SteadyTime request_time);
   void add_rollback(const ObservedListing& lost);
   void add_boot(const ObservedBoot& boot);
+  /// Keeps the observations small, because they are written twice a second.
+  void remove_unneeded_boots(const StampIndex& listing);
   void reject_index(std::uint64_t index_id);
   [[nodiscard]] bool is_rejected(std::uint64_t index_id) const;
 

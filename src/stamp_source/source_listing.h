@@ -93,12 +93,14 @@ struct HostBoot {
   std::uint64_t boot_key = 0;  ///< A hash of the kernel's boot identifier, or 0 if it is unknown.
   /// The host's own watermark at the publisher's first update in this boot.
   std::int64_t first_watermark_ns = stamp_format::kNoTimeNs;
-  /// The highest last watermark among the writers that an earlier boot's end left unclosed. Until
-  /// such a writer counts here, it holds the listing's watermark.
+  /// The highest last watermark among the publisher and the writers that an earlier boot's end left
+  /// unclosed. Until such a writer counts here, it holds the listing's watermark.
   std::int64_t unclosed_watermark_ns = stamp_format::kNoTimeNs;
   /// The highest watermark of a running writer in this boot, rounded down to an interval of the
   /// index. One slow writer holds the listing's watermark, but not this one.
   std::int64_t max_writer_watermark_ns = stamp_format::kNoTimeNs;
+  /// An unclosed writer is of a boot in which no publisher ran, so no merger has observed its end.
+  bool follows_unlisted_boot = false;
 
   bool operator==(const HostBoot&) const = default;
 };

@@ -121,9 +121,22 @@ void StampIndex::add_gap(const StreamInterval& interval) {
     return touches;
   });
   if (gaps.size() > kMaxGapCount) {
-    gaps[1].begin_ns = gaps[0].begin_ns;
-    gaps.erase(gaps.begin());
+    // The oldest two with no page between them, up to the new gap; or else the oldest two.
+    auto first = std::ranges::adjacent_find(gaps, [&](const auto& left, const auto& right) {
+      return right.begin_ns <= interval.begin_ns &&
+             find_pages({left.end_ns, right.begin_ns}, 1).empty();
+    });
+    first = first != gaps.end() ? first : gaps.begin();
+    first[1].begin_ns = first->begin_ns;
+    gaps.erase(first);
   }
+}
+
+bool StampIndex::has_space_for_gap(const StreamInterval& interval) const {
+  return interval.begin_ns >= interval.end_ns || gaps.size() < kMaxGapCount / 2 ||
+         std::ranges::any_of(gaps, [&interval](const StreamInterval& gap) {
+           return gap.begin_ns <= interval.end_ns && interval.begin_ns <= gap.end_ns;
+         });
 }
 
 void StampIndex::add_late_change(const StreamInterval& interval) {
@@ -183,11 +196,14 @@ bool StampIndex::has_late_change(const StreamInterval& interval) const {
 
 void StampIndex::add_boot(std::uint64_t boot_key, std::int64_t host_watermark_ns) {
   if (boots.empty() || boots.back().boot_key != boot_key) {
-    boots.push_back({boot_key, host_watermark_ns});
+    const bool was_running = !boots.empty() && !is_stopped;
+    boots.push_back(
+        {boot_key, host_watermark_ns, was_running ? watermark_ns : stamp_format::kNoTimeNs});
   }
   if (boots.size() > kMaxBootCount) {
     boots[1].unclosed_watermark_ns =
         std::max(boots[0].unclosed_watermark_ns, boots[1].unclosed_watermark_ns);
+    boots[1].follows_unlisted_boot |= boots[0].follows_unlisted_boot;
     boots.erase(boots.begin());
   }
 }
@@ -204,6 +220,19 @@ std::optional<std::uint32_t> StampIndex::find_run_id(std::uint64_t number) const
     return other.first_sequence_number <= number;
   });
   return run != runs.rend() ? std::optional(run->id) : std::nullopt;
+}
+
+void StampIndex::advance_sequence_number(std::uint32_t nonce) {
+  ++sequence_number;
+  nonces.push_back(nonce);
+  if (nonces.size() > kMaxListingNonceCount) {
+    nonces.erase(nonces.begin());
+  }
+}
+
+std::uint32_t StampIndex::find_nonce(std::uint64_t number) const {
+  const std::uint64_t age = sequence_number - number;
+  return age < nonces.size() ? nonces[nonces.size() - 1 - age] : 0;
 }
 
 bool StampIndex::has_page(std::int64_t page_number) const {

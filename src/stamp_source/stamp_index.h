@@ -24,6 +24,9 @@ inline constexpr std::size_t kMaxIndexFileSize = std::size_t{1} << 20;
 inline constexpr std::int64_t kPageCellCount = 300;
 inline constexpr std::size_t kMaxLateChangeCount = 32;
 inline constexpr std::size_t kMaxPublisherRunCount = 256;
+inline constexpr std::size_t kMaxListingNonceCount = 128;
+/// A nonce takes two bytes of the listing.
+inline constexpr std::uint32_t kMaxListingNonce = (1U << 14) - 1;
 inline constexpr std::size_t kMaxLossCount = 256;
 inline constexpr std::size_t kMaxBootCount = 32;
 
@@ -84,7 +87,7 @@ struct PublisherRun {
 };
 
 /// The contents of the listing. A page uses `version.index_id`, `sequence_number` and `files`. Its
-/// `watermark_ns` is that of the last listing from which it took a late entry.
+/// `watermark_ns` is the time before which it must not be pruned.
 struct StampIndex {
   ListingVersion version;
   /// Counts the listings. A page has that of the latest listing from which it took entries.
@@ -101,6 +104,10 @@ struct StampIndex {
   /// The index has every event from this time on, unless it says otherwise.
   std::int64_t start_ns = stamp_format::kNoTimeNs;
   std::vector<HostBoot> boots;  ///< The latest ones, in order.
+  /// Random, and not 0, for each of the latest listings. The last one is this listing's. A
+  /// publisher that is restored with its memory can continue its run, but draws other nonces.
+  std::vector<std::uint32_t> nonces;
+  bool is_stopped = false;  ///< The publisher has ended at its signal.
 
   // These keep their lists sorted and short, by uniting elements.
   void add_gap(const StreamInterval& interval);
@@ -109,15 +116,23 @@ struct StampIndex {
   /// Returns the times whose losses have changed.
   StreamInterval add_loss(const ListedLoss& loss);
 
+  /// Returns whether add_gap() adds no other time, and leaves space for the gaps of faults.
+  [[nodiscard]] bool has_space_for_gap(const StreamInterval& interval) const;
   [[nodiscard]] bool has_late_change(const StreamInterval& interval) const;
 
-  /// Does nothing if `boot_key` is that of the latest boot.
+  /// Does nothing if `boot_key` is that of the latest boot. A publisher that has not stopped counts
+  /// as an unclosed writer.
   void add_boot(std::uint64_t boot_key, std::int64_t host_watermark_ns);
 
   /// Begins a run with the next listing.
   void add_run(std::uint32_t run_id);
   /// Returns std::nullopt if the listing with `number` precedes all of `runs`.
   [[nodiscard]] std::optional<std::uint32_t> find_run_id(std::uint64_t number) const;
+
+  /// Makes this the next listing.
+  void advance_sequence_number(std::uint32_t nonce);
+  /// Returns 0 if the listing with `number` is not among the latest ones.
+  [[nodiscard]] std::uint32_t find_nonce(std::uint64_t number) const;
 
   [[nodiscard]] bool has_page(std::int64_t page_number) const;
   void add_page(std::int64_t page_number);

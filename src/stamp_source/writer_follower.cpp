@@ -351,9 +351,15 @@ void WriterFollower::record_death(IndexUpdate& update, const FileEvidence& evide
   }
   HostBoot& boot = update.index.boots.back();
   const std::int64_t watermark_ns = std::max(position_.file_watermark_ns, record.watermark_ns);
-  if (!position_.is_reindexed(watermark_ns) &&
+  if (!position_.is_reindexed(watermark_ns) && !record.has_flag(WriterRecord::kHasExited) &&
       (boot_key != 0 ? boot_key != boot.boot_key : watermark_ns < boot.first_watermark_ns)) {
     boot.unclosed_watermark_ns = std::max(boot.unclosed_watermark_ns, watermark_ns);
+    if (watermark_ns == kNoTimeNs && evidence.record && boot_key != 0 &&
+        std::ranges::count(update.index.boots, boot_key, &HostBoot::boot_key) == 0) {
+      // Its boot had no estimate, and may have begun right after the last listing.
+      boot.unclosed_watermark_ns = std::max(boot.unclosed_watermark_ns, update.index.watermark_ns);
+      boot.follows_unlisted_boot = true;
+    }
   }
   position_.file_watermark_ns = watermark_ns;
   position_.state = State::kDead;

@@ -345,8 +345,8 @@ void EventWriter::serve_requests() {
     close_files();
     has_files_ = false;
     files_.reset();
-  } else {
-    prepare_exit();
+  } else if (prepare_exit() == 0) {
+    catch_error_number([this] { files_->record_exit(); });
   }
   served_count_ = request_count;
   SignalSafeWait::wake_waiter();

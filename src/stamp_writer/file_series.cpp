@@ -199,6 +199,7 @@ void FileSeries::write_block(const stamp_format::EncodedBlock& block) {
 void FileSeries::record_block(const stamp_format::EncodedBlock& block, std::uint64_t end_offset) {
   const stamp_format::FileTotals& totals = block.totals;
   registration_.update_record(file_index_, [&](WriterRecord& record) {
+    record.flags &= ~WriterRecord::kHasExited;
     record.event_end_offset = std::max(record.event_end_offset, end_offset);
     if (totals.event_count > totals.counter_event_count) {
       const std::int64_t min_ns =
@@ -240,6 +241,13 @@ void FileSeries::record_pending_refusal(bool is_pending) {
     } else {
       record.flags &= ~WriterRecord::kHasPendingRefusal;
     }
+  });
+}
+
+void FileSeries::record_exit() {
+  run_write([this] {
+    registration_.update_record(
+        file_index_, [](WriterRecord& record) { record.flags |= WriterRecord::kHasExited; });
   });
 }
 

@@ -48,6 +48,9 @@ class FileSeries {
   /// Records that the writer has been losing events until the current time. Does not throw.
   void record_failure(int error_number);
 
+  /// Records that the process is ending with all its events written.
+  void record_exit();
+
   /// Finishes the open file if its first event has reached the maximum age.
   void rotate_by_age();
 

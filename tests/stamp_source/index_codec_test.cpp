@@ -40,7 +40,9 @@ TEST(IndexCodecTest, ReadsAndWritesVersion3) {
   expected.runs = {{300, 1}, {5, 8}};
   expected.losses = {{{5, 1}, 128, 400, get_second(71), true}, {.interval = get_second(2)}};
   expected.start_ns = kStartNs;
-  expected.boots = {{11, kStartNs}, {12, get_time_ns(40), get_time_ns(30), get_time_ns(70)}};
+  expected.nonces = {kMaxListingNonce, 3};
+  expected.is_stopped = true;
+  expected.boots = {{11, kStartNs}, {12, get_time_ns(40), get_time_ns(30), get_time_ns(70), true}};
   const Bytes bytes = read_fixture("stamp_source/fixtures/listing-3");
   EXPECT_EQ(decode_stamp_index(bytes).value(), expected);
   EXPECT_EQ(encode_stamp_index(expected), bytes);

@@ -269,28 +269,6 @@ TEST_F(PendingRefusalTest, IsNoLossAfterARetry) {
   EXPECT_THAT(find_incomplete_seconds(), IsEmpty());
 }
 
-TEST_F(LossTest, EntryOfALateEventOutlastsItsFileBy30Days) {
-  constexpr double kDaySeconds = 86'400;
-  const auto publish_repeatedly = [this](double second) {
-    for (int update = 0; update < 41; ++update) {
-      publish(get_time_ns(second));
-    }
-  };
-  publish(get_time_ns(100));
-  {
-    ManualWriter writer(get_path("feed.stamps"));
-    writer.write_events({{0, get_time_ns(3.5)}, {1, get_time_ns(100.5)}, {2, get_time_ns(150)}});
-    writer.finish_series();
-  }
-  publish_repeatedly(200);
-  remove(get_path("feed.stamps"));
-  publish_repeatedly(29 * kDaySeconds);
-  EXPECT_EQ(list_interval(get_second(3)).ranges.size(), 1U);
-  EXPECT_THAT(list_interval(get_second(100)).ranges, IsEmpty());
-  publish_repeatedly(31 * kDaySeconds);
-  EXPECT_THAT(list_interval(get_second(3)).ranges, IsEmpty());
-}
-
 TEST_F(LossTest, FailedSyncStopsTheWatermarkAndIsAGap) {
   auto writer = std::make_unique<ManualWriter>(get_path("feed.stamps"));
   write_seconds(*writer, 0, 2);
@@ -369,9 +347,74 @@ TEST_F(LossTest, WriterThatWasSeenToEndBeforeARebootIsNotUnclosed) {
     write_seconds(writer, 0, 2);
   }
   publish(get_time_ns(4));
+  ASSERT_TRUE(publisher_->record_stop());
   reboot_host();
   EXPECT_THAT(find_incomplete_seconds(), IsEmpty());
   EXPECT_EQ(list_interval({}).boots.at(1).unclosed_watermark_ns, stamp_format::kNoTimeNs);
+}
+
+TEST_F(LossTest, PublisherThatRanAtTheEndOfABootIsUnclosed) {
+  ASSERT_TRUE(publisher_->record_stop());
+  restart_publisher();
+  publish(get_time_ns(4));
+  reboot_host();
+  EXPECT_THAT(find_incomplete_seconds(), IsEmpty());
+  EXPECT_EQ(list_interval({}).boots.at(1).unclosed_watermark_ns, get_time_ns(4));
+}
+
+TEST_F(LossTest, WriterIsUnclosedUnlessItsProcessHasExitedAfterItsLastEvent) {
+  ASSERT_TRUE(publisher_->record_stop());
+  {
+    ManualWriter exited(get_path("exited.stamps"));
+    ManualWriter continued(get_path("continued.stamps"));
+    write_seconds(exited, 0, 5);
+    exited.record_exit();
+    continued.record_exit();
+    write_seconds(continued, 0, 2);
+  }
+  reboot_host();
+  EXPECT_THAT(find_incomplete_seconds(), IsEmpty());
+  EXPECT_EQ(list_interval({}).boots.at(1).unclosed_watermark_ns, get_time_ns(3.05));
+}
+
+/// A boot has a writer with a counter event, but no estimate and so no publisher.
+class BootWithoutEstimateTest : public LossTest {
+ protected:
+  BootWithoutEstimateTest() {
+    publish(get_time_ns(4));
+    EXPECT_TRUE(publisher_->record_stop());
+    ++boot_id_[0];
+    ManualWriter writer(get_path("feed.stamps"), 0, boot_id_);
+    writer.write_events({{0, 1000}}, stamp_format::EventKind::kCounter);
+    writer.record_progress(stamp_format::kNoTimeNs);
+  }
+
+  [[nodiscard]] std::size_t count_listed_ranges() {
+    publish(get_time_ns(20));
+    return list_interval({kStartNs, get_time_ns(30)}).ranges.size();
+  }
+};
+
+TEST_F(BootWithoutEstimateTest, UnclosedWriterIsAGapThatNoEarlierObservationEnds) {
+  reboot_host();
+  EXPECT_EQ(count_listed_ranges(), 1U);
+  sources_->add_observations(0, {.boots = {{1, get_time_ns(4)}}});
+  const std::vector<StreamInterval> gaps = list_interval({}).unproved_gaps;
+  ASSERT_EQ(gaps.size(), 1U);
+  EXPECT_LE(gaps[0].begin_ns, get_time_ns(4));
+  EXPECT_EQ(gaps[0].end_ns, get_time_ns(20));
+}
+
+TEST_F(BootWithoutEstimateTest, NewIndexListsTheUndatedEventsOnlyIfItCoversThePast) {
+  ++boot_id_[0];
+  remove_all(get_path(kIndexDirectoryName));
+  for (int run = 0; run < 2; ++run) {
+    restart_publisher(get_time_ns(20.1));
+    EXPECT_EQ(count_listed_ranges(), 0U);
+  }
+  remove(get_path(kIndexDirectoryName) / kListingName);
+  restart_publisher(kStartNs);
+  EXPECT_EQ(count_listed_ranges(), 1U);
 }
 
 TEST_F(LossTest, WhatAReindexedWriterLacksIsAGapWithoutALoss) {

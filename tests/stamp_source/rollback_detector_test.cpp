@@ -170,6 +170,79 @@ TEST(RollbackDetectorTest, RejectsAnIndexThatAdvancesBelowAnObservedListing) {
   EXPECT_FALSE(check_sequence_number(detector, 30, 4));
 }
 
+/// The merger has read the listing 20 of one run, whose listings are a second apart.
+class OlderListingTest : public testing::Test {
+ protected:
+  OlderListingTest() { EXPECT_TRUE(check_listing(20)); }
+
+  /// The listings after `restored_number` are those of a host that was restored with its memory.
+  bool check_listing(std::uint32_t number, std::uint32_t restored_number = UINT32_MAX,
+                     std::int64_t clock_advance_s = 0) {
+    StampIndex listing{.version = {1},
+                       .watermark_ns = (number + clock_advance_s) * 1'000'000'000,
+                       .runs = {{7, 1}},
+                       .boots = {{.boot_key = 11}}};
+    for (std::uint32_t next = 1; next <= number; ++next) {
+      listing.advance_sequence_number(next > restored_number ? next + 1000 : next);
+    }
+    ++second_;
+    return detector_.check_listing(listing, get_steady_time(second_), get_steady_time(second_))
+        .has_value();
+  }
+
+  [[nodiscard]] bool is_rejected() const {
+    return !detector_.get_observations().rejected_index_ids.empty();
+  }
+
+  RollbackDetector detector_;
+  int second_ = 0;
+};
+
+TEST_F(OlderListingTest, SeveralCachesDoNotGetTheIndexRejected) {
+  for (const std::uint32_t number : {10, 11, 19, 20, 12, 13, 30, 25, 29, 31}) {
+    EXPECT_EQ(check_listing(number), number == 20 || number >= 30) << number;
+  }
+  EXPECT_FALSE(is_rejected());
+}
+
+TEST_F(OlderListingTest, RestoredHostIsRejectedOnceItsClockIsCorrected) {
+  EXPECT_FALSE(check_listing(10, 10));
+  EXPECT_FALSE(check_listing(11, 10, 60));
+  EXPECT_TRUE(is_rejected());
+}
+
+TEST_F(OlderListingTest, RestoredHostThatHasCaughtUpUnseenIsRejected) {
+  EXPECT_FALSE(check_listing(30, 10));
+  EXPECT_TRUE(is_rejected());
+}
+
+TEST_F(OlderListingTest, SourceThatAdvancedBelowAListingIsRejectedWithoutItsNonce) {
+  EXPECT_FALSE(check_listing(10, 10));
+  EXPECT_FALSE(check_listing(11, 10));
+  EXPECT_FALSE(check_listing(20 + kMaxListingNonceCount, 10));
+  EXPECT_TRUE(is_rejected());
+}
+
+TEST(RollbackDetectorTest, ObservedPowerLossesHaveNoGapAfterAnyFurtherReboots) {
+  constexpr std::int64_t kSecondNs = 1'000'000'000;
+  for (const int power_loss_period : {1, 3, 1000}) {
+    RollbackDetector detector;
+    StampIndex listing{.version = {1}, .runs = {{7, 1}}};
+    for (int boot_index = 0; boot_index < 100; ++boot_index) {
+      listing.is_stopped = (boot_index - 1) % power_loss_period != 0;
+      listing.add_boot(boot_index + 1, boot_index * 100 * kSecondNs);
+      for (const int second : {boot_index * 100 + 1, boot_index * 100 + 2}) {
+        listing.watermark_ns = second * kSecondNs;
+        listing.advance_sequence_number(1);
+        ASSERT_TRUE(
+            detector.check_listing(listing, get_steady_time(second), get_steady_time(second)));
+        ASSERT_TRUE(detector.list_unproved_gaps(listing, 0).empty()) << boot_index;
+      }
+    }
+    EXPECT_LE(detector.get_observations().boots.size(), power_loss_period == 1000 ? 2U : 34U);
+  }
+}
+
 TEST(RollbackDetectorTest, ListingsFromAPeerDoNotEvictTheObservationOfAnotherRun) {
   RollbackDetector detector;
   detector.add_observations({.listings = {{1, 6, 20}}}, get_steady_time(1));

@@ -79,7 +79,30 @@ def test_reboot_has_a_gap_only_if_no_merger_saw_the_end_of_the_boot(
             wait_until(lambda: follow_until(end_ns) == 0, "the end of the gap")
 
 
-def test_unobserved_rollback_without_an_open_writer_has_a_gap(stream: DirectoryStream) -> None:
+@requires_mount_namespace
+@pytest.mark.parametrize("stop_signal", [signal.SIGTERM, signal.SIGKILL])
+def test_unobserved_reboot_without_a_writer_has_a_gap_unless_the_publisher_has_stopped(
+    stream: DirectoryStream, tmp_path: Path, stop_signal: signal.Signals
+) -> None:
+    stream.start_publishers("a")
+    wait_until((tmp_path / "a/curlew-index/listing").exists, "the index")
+    stop_process(stream.processes.pop("a"), stop_signal)
+    (tmp_path / "boot").mkdir()
+    prefix = make_boot_prefix(tmp_path)
+    with start_local_servers(1) as addresses:
+        host = Host(tmp_path / "boot", addresses)
+        publish = ["--runtime-dir", host.runtime_directory, "publish", tmp_path / "a"]
+        with (
+            start_program(*prefix, *build_command("curlewd", "--config", host.config_path)),
+            start_program(*prefix, *build_command("curlewctl", *publish)),
+        ):
+            stream.start_mergers("a a\n")
+            end_ns = time.time_ns() + SECOND_NS
+            result = stream.run_command("follow", *stream.merger_options, "--to", end_ns)
+    assert result.returncode == (0 if stop_signal == signal.SIGTERM else 1), result.stderr
+
+
+def test_unobserved_rollback_without_a_reboot_has_a_gap(stream: DirectoryStream) -> None:
     stream.start_publishers("a")
     stream.start_mergers("a a\n")
     stream.wait_for_states(["complete"] * 20)

@@ -63,6 +63,7 @@ Result<int> publish_directory(const PublishOptions& options, const GlobalOptions
     }
     previous_warnings = report.warnings;
     if (is_stopping) {
+      CURLEW_RETURN_IF_ERROR(publisher ? publisher->record_stop() : Result<>{});
       return kExitSuccess;
     }
     is_stopping = !pause_publisher(signals, report.has_backlog ? 0 : kUpdateIntervalNs);
