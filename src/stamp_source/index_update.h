@@ -37,7 +37,13 @@ struct IndexUpdate {
   std::int64_t remaining_entry_count = 0;
   std::vector<StreamInterval> late_intervals;
   std::vector<std::string> warnings;
+  bool needs_directory_sync = false;  ///< Before the listing is saved.
 
+  /// Makes the bytes of `file` durable. One sync for the whole update covers the names.
+  [[nodiscard]] Result<> sync_file(const LocalStampFile& file) {
+    needs_directory_sync = true;
+    return file.sync_file();
+  }
   /// Adds a range to the cells of `interval`.
   void add_range(const ListedFile& file, const StreamInterval& interval, std::uint64_t begin_offset,
                  std::uint64_t end_offset);

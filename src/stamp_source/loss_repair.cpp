@@ -60,7 +60,7 @@ Result<> LossRepair::continue_job(IndexUpdate& update, Job& job) {
   LocalStampFile& file = job.indexer.get_file();
   const bool is_alive = file.is_writer_alive();
   CURLEW_ASSIGN_OR_RETURN(const std::uint64_t size, file.read_size());
-  CURLEW_RETURN_IF_ERROR(file.sync_file());
+  CURLEW_RETURN_IF_ERROR(update.sync_file(file));
   const std::uint64_t end_offset = job.is_at_file_end ? size : std::min(job.loss.end_offset, size);
   CURLEW_ASSIGN_OR_RETURN(const bool is_at_end,
                           job.indexer.index_blocks(update, job.position, end_offset, size));

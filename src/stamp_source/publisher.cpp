@@ -122,6 +122,10 @@ class DirectoryPublisher final : public StampPublisher {
     update_run(host_watermark_ns);
     CURLEW_RETURN_IF_ERROR(move_entries_to_pages(update));
     CURLEW_RETURN_IF_ERROR(directory_.scan_files());
+    // A new index replaces a restored listing before it waits for the sync of every file.
+    if (published_.sequence_number == 0 && !directory_.get_files().empty()) {
+      update.remaining_entry_count = 0;
+    }
     const std::int64_t watermark_ns = follow_writers(update);
     if (repair_.is_running() || update_count_ % kPruningInterval == 0) {
       repair_.repair_losses(update);
@@ -134,6 +138,9 @@ class DirectoryPublisher final : public StampPublisher {
     CURLEW_ASSIGN_OR_RETURN(const auto unused_page, examine_next_page(update));
     record_late_changes(std::move(update.late_intervals));
     index_.watermark_ns = std::max(index_.watermark_ns, round_watermark(watermark_ns));
+    if (update.needs_directory_sync) {
+      CURLEW_RETURN_IF_ERROR(sync_directory(directory_.get_path()));
+    }
     CURLEW_RETURN_IF_ERROR(publish_changes());
     if (unused_page) {
       store_.remove_page(*unused_page);

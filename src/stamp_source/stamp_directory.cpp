@@ -142,13 +142,10 @@ Result<std::optional<LocalStampFile>> LocalStampFile::open(const std::filesystem
   if (opened.header != file.header) {
     return std::nullopt;
   }
-  return LocalStampFile(directory, {opened.name, file.header}, std::move(opened.descriptor));
+  return LocalStampFile({opened.name, file.header}, std::move(opened.descriptor));
 }
 
-Result<> LocalStampFile::sync_file() const {
-  CURLEW_RETURN_IF_ERROR(sync_descriptor(descriptor_, file_.name));
-  return sync_directory(directory_);
-}
+Result<> LocalStampFile::sync_file() const { return sync_descriptor(descriptor_, file_.name); }
 
 Result<stamp_format::Bytes> LocalStampFile::read_bytes(std::uint64_t offset, std::size_t size) {
   buffer_.resize(std::max(size, buffer_.size()));

@@ -76,15 +76,12 @@ class LocalStampFile {
   [[nodiscard]] const ListedFile& get_file() const { return file_; }
 
  private:
-  LocalStampFile(std::filesystem::path directory, ListedFile file, FileDescriptor descriptor)
-      : directory_(std::move(directory)),
-        file_(std::move(file)),
-        descriptor_(std::move(descriptor)) {}
+  LocalStampFile(ListedFile file, FileDescriptor descriptor)
+      : file_(std::move(file)), descriptor_(std::move(descriptor)) {}
 
   Result<std::optional<stamp_format::LocatedBlock>> search_blocks(std::uint64_t file_size,
                                                                   const auto& search);
 
-  std::filesystem::path directory_;
   ListedFile file_;
   FileDescriptor descriptor_;
   std::vector<std::byte> buffer_;

@@ -129,7 +129,7 @@ Result<bool> WriterFollower::index_file(IndexUpdate& update, bool is_growing) {
   CURLEW_ASSIGN_OR_RETURN(const auto last, file.find_last_block(position_.offset, size));
   const bool is_final = !is_growing || (last && last->header.kind != BlockKind::kOrdinary);
   if (is_final) {
-    CURLEW_RETURN_IF_ERROR(file.sync_file());
+    CURLEW_RETURN_IF_ERROR(update.sync_file(file));
   } else {
     position_.state = State::kReading;
     if (!last) {

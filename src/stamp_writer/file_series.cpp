@@ -180,7 +180,10 @@ void FileSeries::append_block(const stamp_format::EncodedBlock& block, BlockKind
 
 void FileSeries::write_block(const stamp_format::EncodedBlock& block) {
   run_write([&] {
-    if (!has_space(block.totals.event_count)) {
+    // The first event without the file's clock identifier would clear it for the earlier ones too.
+    const bool clears_clock_id = numbers_ && block.has_synchronized_event &&
+                                 block.totals.clock_id == 0 && encoder_->get_totals().clock_id != 0;
+    if (clears_clock_id || !has_space(block.totals.event_count)) {
       rotate_file();
     }
     if (encoder_->get_totals().event_count == 0) {

@@ -2,8 +2,10 @@
 
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <atomic>
 #include <cstdio>
 
@@ -19,6 +21,24 @@ bool is_same_inode(const struct stat& left, const struct stat& right) {
   return left.st_dev == right.st_dev && left.st_ino == right.st_ino;
 }
 
+/// A program that closes all descriptors reuses the lowest numbers first. So it cannot reach a high
+/// one between the check of a descriptor and its use.
+OwnedDescriptor raise_number(OwnedDescriptor descriptor) {
+  constexpr rlim_t kMaxNumberLimit = 1024;
+  rlimit limit{};
+  if (descriptor.is_empty() || ::getrlimit(RLIMIT_NOFILE, &limit) != 0) {
+    return descriptor;
+  }
+  const int number = descriptor.get_number();
+  const auto min_number = static_cast<int>(std::min(limit.rlim_cur, kMaxNumberLimit) / 2);
+  const int high_number = number < min_number ? ::fcntl(number, F_DUPFD_CLOEXEC, min_number) : -1;
+  if (high_number < 0) {
+    return descriptor;
+  }
+  descriptor.close_descriptor();  // Before the new owner replaces the tag that both share.
+  return OwnedDescriptor(high_number);
+}
+
 }  // namespace
 
 WriterDirectory::WriterDirectory(const std::filesystem::path& writer_path)
@@ -30,6 +50,8 @@ WriterDirectory::WriterDirectory(const std::filesystem::path& writer_path)
     descriptor_ = OwnedDescriptor::open_path(get_writer_directory(writer_path), O_PATH);
     check_call(!descriptor_.is_empty());
   }
+  descriptor_ = raise_number(std::move(descriptor_));
+  check_call(!descriptor_.is_empty());
   std::error_code error;
   absolute_path_ = std::filesystem::absolute(writer_path, error);
 }
@@ -48,7 +70,7 @@ std::optional<WriterDirectory> WriterDirectory::open_replacement() const {
 OwnedDescriptor WriterDirectory::open_file(const std::string& name, int flags) const {
   const std::filesystem::path path = name;
   const BlockingCallScope blocking_call;
-  return OwnedDescriptor::open_at(get_number(), path, flags);
+  return raise_number(OwnedDescriptor::open_at(get_number(), path, flags));
 }
 
 std::optional<struct stat> WriterDirectory::find_name(const std::string& name) const {

@@ -417,6 +417,24 @@ TEST_F(BootWithoutEstimateTest, NewIndexListsTheUndatedEventsOnlyIfItCoversThePa
   EXPECT_EQ(count_listed_ranges(), 1U);
 }
 
+TEST_F(LossTest, NewIndexIsPublishedBeforeItsFilesAreSynced) {
+  constexpr int kFileCount = 100;
+  write_series(kFileCount);
+  remove_all(get_path(kIndexDirectoryName));
+  int sync_count = 0;
+  const SyncInterceptor interceptor([&sync_count](int) {
+    ++sync_count;
+    return 0;
+  });
+  restart_publisher();
+  EXPECT_TRUE(publisher_->update_listing(get_time_ns(kFileCount), {}).value().has_backlog);
+  EXPECT_EQ(list_interval({}).watermark_ns, stamp_format::kNoTimeNs);
+  EXPECT_LT(sync_count, 10);
+  publish(get_time_ns(kFileCount));
+  EXPECT_EQ(list_interval({}).watermark_ns, get_time_ns(kFileCount));
+  EXPECT_LT(sync_count, kFileCount + 30);
+}
+
 TEST_F(LossTest, WhatAReindexedWriterLacksIsAGapWithoutALoss) {
   {
     ManualWriter writer(get_path("feed.stamps"));

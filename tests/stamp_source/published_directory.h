@@ -80,7 +80,10 @@ class PublishedDirectory : public testing::Test {
   PublicationReport publish(std::int64_t host_watermark_ns) {
     PublicationReport report;
     do {
-      report = publisher_->update_listing(host_watermark_ns, host_reference_).value();
+      const PublicationReport last =
+          publisher_->update_listing(host_watermark_ns, host_reference_).value();
+      report.has_backlog = last.has_backlog;
+      report.warnings.insert(report.warnings.end(), last.warnings.begin(), last.warnings.end());
     } while (report.has_backlog);
     return report;
   }

@@ -172,6 +172,25 @@ TEST_F(EventTimeTest, EventsBeforeTheFirstEstimateArePlacedBackwardFromIt) {
   }
 }
 
+TEST_F(EventTimeTest, RotationKeepsTheClockIdentifierOfTheEarlierReads) {
+  create_page();
+  publish_bound(100'000);
+  ASSERT_FALSE(writer.create_file(directory.get_path() / "b.stamps", {.max_file_size = 1 << 20}));
+  const std::optional<Stamp> read = clock.now();
+  ASSERT_TRUE(read);
+  for (int round = 0; round < 3; ++round) {
+    writer.append_stamp(read, 0);
+    ASSERT_FALSE(writer.flush_file());
+    append_time(1);
+    ASSERT_FALSE(writer.flush_file());
+  }
+  ASSERT_FALSE(writer.close_file());
+  const std::vector<DecodedFile> files = decode_files();
+  ASSERT_EQ(files.size(), 3U);  // The first one is the fixture's.
+  EXPECT_NE(files[1].blocks.back().header.totals.clock_id, 0U);
+  EXPECT_EQ(files[2].events.size(), 5U);
+}
+
 TEST_F(EventTimeTest, LastEstimateContinuesAfterThePageHasLostIt) {
   create_page().publish_time();
   writer.append_event(clock, 0);

@@ -25,7 +25,7 @@ def test_inherited_writer_does_not_use_reused_descriptors(
 import contextlib
 if os.fork() == 0:
     os.closerange(3, 1024)
-    descriptors = [{open_call} for _ in range(20)]
+    descriptors = [{open_call} for _ in range(600)]
     with contextlib.suppress(OSError):
         {child_action}
     try:
@@ -89,7 +89,7 @@ if {has_forked}:
     os.wait() if os.fork() else os._exit(0)
 writer.flush()
 os.closerange(3, 1024)
-descriptors = [os.open("log", os.O_WRONLY | os.O_CREAT) for _ in range(20)]
+descriptors = [os.open("log", os.O_WRONLY | os.O_CREAT) for _ in range(600)]
 append_event(2)
 expect_close_error(errno.EBADF)
 for descriptor in descriptors:
@@ -171,3 +171,19 @@ writer.close()
 """
     run_script(tmp_path, script)
     assert merge_event_ids(tmp_path / "stamps") == ([1, 2], True)
+
+
+def test_number_that_is_reused_during_a_background_write_gets_no_event(tmp_path: Path) -> None:
+    # The tracer logs each write, and holds it before the kernel looks up its descriptor.
+    tracer = ["/usr/bin/strace", "-f", "-o", "trace", "--inject=write:delay_enter=2s"]
+    tracer += ["--trace=write", f"--trace-path={tmp_path / 'stamps'}"]
+    script = """
+while open("trace").read().count("write(") < 2:  # The first one is the header.
+    time.sleep(0.01)
+os.closerange(3, 1024)
+descriptors = [os.open("log", os.O_WRONLY | os.O_CREAT) for _ in range(100)]
+expect_close_error(errno.EBADF)
+"""
+    script = PREAMBLE + EXPECT_CLOSE_ERROR + script
+    run_program(*tracer, sys.executable, "-Bc", script, cwd=tmp_path).check_returncode()
+    assert (tmp_path / "log").read_bytes() == b""

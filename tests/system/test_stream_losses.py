@@ -12,6 +12,7 @@ import time
 from pathlib import Path
 
 import curlew
+import pytest
 from curlew_daemon import Host, start_local_servers
 from namespaces import requires_mount_namespace
 from open_bug import expect_open_bug
@@ -253,3 +254,33 @@ def test_writer_in_a_replaced_directory_is_a_gap_until_its_files_are_moved(
     wait_until(lambda: stream.run_follow().returncode == 1, "the gap")
     (old_path / "feed.stamps").rename(path / "feed.stamps")
     stream.wait_for_output(stream.merge_files())
+
+
+@pytest.mark.parametrize("stalled_name", ["feed.stamps", "curlew-index/temporary"])
+def test_publisher_that_restarts_on_a_stalled_disk_only_waits(
+    stream: DirectoryStream, stalled_name: str
+) -> None:
+    start_idle_stream(stream)
+    stream.kill_process("a")
+    stream.write_file("a/feed.stamps", [stream.start_ns + 3_200_000_000])
+    listing_path = stream.directory / "a/curlew-index/listing"
+    old_listing = listing_path.read_bytes()
+    listing_path.unlink()
+    listing_path.write_bytes(old_listing)  # A copy, as from a backup, needs a new index.
+    # The stall lasts until the test kills the tracer, which leaves the publisher running.
+    trace_path = stream.directory / "trace"
+    tracer = ["/usr/bin/strace", "-DDD", "-o", trace_path, "--trace=fsync,fdatasync"]
+    tracer += ["--inject=fsync,fdatasync:delay_enter=600s"]
+    tracer += [f"--trace-path={stream.directory / 'a' / stalled_name}"]
+    options = ["--runtime-dir", stream.runtime_directory, "publish", stream.directory / "a"]
+    command = build_command("curlewctl", *options, "--since=2020-01-01")
+    with start_program(*tracer, *command) as publisher:
+        wait_until(lambda: trace_path.exists() and "sync(" in trace_path.read_text(), "the stall")
+        status = Path(f"/proc/{publisher.pid}/status").read_text()
+        is_index_new = listing_path.read_bytes() != old_listing
+        sealed_events = read_sealed_events(stream)
+        os.kill(int(status.split("TracerPid:")[1].split()[0]), signal.SIGKILL)
+        assert is_index_new == (stalled_name == "feed.stamps")
+        assert "feed.stamps" not in sealed_events
+        stream.wait_for_output(stream.merge_files())
+        assert follow_to_the_present(stream).returncode == 0

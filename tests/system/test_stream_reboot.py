@@ -87,6 +87,8 @@ def test_unobserved_reboot_without_a_writer_has_a_gap_unless_the_publisher_has_s
     stream.start_publishers("a")
     wait_until((tmp_path / "a/curlew-index/listing").exists, "the index")
     stop_process(stream.processes.pop("a"), stop_signal)
+    boot_ns = time.time_ns() + 2 * SECOND_NS
+    wait_until(lambda: time.time_ns() > boot_ns, "the downtime")
     (tmp_path / "boot").mkdir()
     prefix = make_boot_prefix(tmp_path)
     with start_local_servers(1) as addresses:

@@ -11,21 +11,24 @@ from check_promises.record import Claim, Recorder, write_claims
 Row = dict[str, str]
 
 _CLAIMS_PER_LINE = 20
+_BLOCK_HEADER_SIZE = 112
 
 
 def record_merged_events(
     recorder: Recorder, host: str, stamp_path: Path, state_directory: Path, is_killed: bool
 ) -> None:
-    """The probe must have ended. One that was stopped during its start has no events."""
+    """The probe must have ended. One that was stopped before it had a writer has no events."""
     ranges_path = stamp_path.with_suffix(".ranges")
-    lines = ranges_path.read_text().split("\n")[:-1] if ranges_path.exists() else []
-    if "null" not in lines:
+    if not ranges_path.exists():
         return
+    lines = ["null", *ranges_path.read_text().split("\n")[:-1]]
     true_ranges = [json.loads(line) for line in lines if line != "null"]
     unconfirmed_count = lines[::-1].index("null")
-    command = [programs.PROGRAM_DIRECTORY / "curlewctl", "merge", "--state-dir", state_directory]
-    served_rows = _read_rows([*command, "--as-served", stamp_path], is_killed)
-    refined_rows = _read_rows([*command, "--accept-contradictions", stamp_path], is_killed)
+    command: list[str | Path] = ["curlewctl", "merge", "--state-dir", state_directory]
+    # A kill can follow the close.
+    is_truncated = is_killed and not _has_last_block(stamp_path)
+    served_rows = _read_rows([*command, "--as-served", stamp_path], is_truncated)
+    refined_rows = _read_rows([*command, "--accept-contradictions", stamp_path], is_truncated)
     recorder.add_event(
         "merge",
         host,
@@ -54,9 +57,20 @@ def record_merged_events(
         write_claims(path, claims[index : index + _CLAIMS_PER_LINE])
 
 
-def _read_rows(command: list[object], is_killed: bool) -> list[Row]:
-    """A killed writer's file lacks its end record, which is an error."""
-    return list(csv.DictReader(programs.read_output(command, check=not is_killed).splitlines()))
+def _has_last_block(stamp_path: Path) -> bool:
+    header = stamp_path.read_bytes()[-_BLOCK_HEADER_SIZE:]
+    return header.startswith(b"\xb1CWB") and header[8:10] == b"\x02\x00"
+
+
+def _read_rows(command: list[str | Path], is_truncated: bool) -> list[Row]:
+    """A file without its last block must give the exit code 2, and name that as the cause."""
+    result = programs.run_program(*command)
+    expected_code = 2 if is_truncated else 0
+    if result.returncode != expected_code or (is_truncated and "truncated" not in result.stderr):
+        raise RuntimeError(
+            f"merge exited with code {result.returncode}, expected {expected_code}: {result.stderr}"
+        )
+    return list(csv.DictReader(result.stdout.splitlines()))
 
 
 def _get_interval(row: Row) -> tuple[int, int] | None:
