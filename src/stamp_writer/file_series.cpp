@@ -40,19 +40,21 @@ std::uint64_t compute_series_id(const WriterDirectory& writer_directory) {
   struct statx status {};
   ::statx(writer_directory.get_number(), "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &status);
   const bool has_birth_time = (status.stx_mask & STATX_BTIME) != 0;
-  std::array<std::uint64_t, 3> directory{
+  const std::array<std::uint64_t, 3> directory{
       status.stx_ino, has_birth_time ? status.stx_btime.tv_nsec : status.stx_dev_minor,
       has_birth_time ? static_cast<std::uint64_t>(status.stx_btime.tv_sec) : status.stx_dev_major};
   // The roots of ext4 volumes have one inode number, and a birth time in whole seconds. Their file
-  // system identifiers come from their UUIDs.
+  // system identifiers come from their UUIDs. The upper half stays that of release 0.6.0, by which
+  // the merge continues its series.
+  std::uint32_t volume_checksum = 0;
   if (struct statfs volume{}; has_birth_time && status.stx_btime.tv_nsec == 0 &&
                               ::fstatfs(writer_directory.get_number(), &volume) == 0 &&
                               volume.f_type == EXT4_SUPER_MAGIC) {
-    directory[1] = std::bit_cast<std::uint64_t>(volume.f_fsid);
+    volume_checksum = stamp_format::compute_checksum(std::as_bytes(std::span(&volume.f_fsid, 1)));
   }
   const std::string& name = writer_directory.get_writer_name();
   return std::uint64_t{stamp_format::compute_checksum(std::as_bytes(std::span(directory)))} << 32 |
-         stamp_format::compute_checksum(std::as_bytes(std::span(name)));
+         (stamp_format::compute_checksum(std::as_bytes(std::span(name))) ^ volume_checksum);
 }
 
 std::int64_t clamp_time(__int128_t time_ns) {
