@@ -27,4 +27,6 @@ The first fix had only that stop. It missed every writer that ended before the p
 
 If the index is copied too, a new one starts, whose past is a gap. A directory without any trace of such a writer equals one that it never used. The kernel can also omit a line of `/proc/locks` while other locks change.
 
-**Tests:** `ReplacedDirectoryTest`, `EndedWriterTest` and `test_writer_in_a_replaced_directory_is_a_gap_until_its_files_are_moved`. `CopyThatTheWriterCannotReachHidesTheLoss` expects the open case.
+A model replaces the directory at random, and moves, copies or leaves each file. It found that a writer which registered and died between two updates stopped the watermark.
+
+**Tests:** `HoldsIfTheDirectoryIsReplaced`, `ReplacedDirectoryTest`, `EndedWriterTest` and `test_writer_in_a_replaced_directory_is_a_gap_until_its_files_are_moved`. `CopyThatTheWriterCannotReachHidesTheLoss` expects the open case.

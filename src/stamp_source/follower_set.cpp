@@ -49,9 +49,8 @@ std::int64_t FollowerSet::follow_writers(IndexUpdate& update) {
     const Result<bool> has_ended = follower.index_new_blocks(update);
     if (has_ended != true) {
       running_writers_.insert(writer_id);
-      dead_writers_.erase(writer_id);
-    } else if (!is_writer_closed(writer_id) && !follower.get_position().is_imported &&
-               dead_writers_.insert(writer_id).second) {
+    } else if (follower.take_death_flag() && !is_writer_closed(writer_id) &&
+               !follower.get_position().is_imported) {
       newly_dead_writers_.insert(writer_id);
     }
     if (!has_ended) {
@@ -85,7 +84,6 @@ void FollowerSet::remove_writers_without_files(StampDirectory& directory,
                                                const std::set<std::uint64_t>& kept_writers) {
   for (const std::uint64_t writer_id : std::exchange(writers_without_files_, {})) {
     if (!kept_writers.contains(writer_id) && directory.remove_registration(writer_id)) {
-      dead_writers_.erase(writer_id);
       followers_.erase(writer_id);
       active_writers_.erase(writer_id);
       checkpoint_.writers.erase(writer_id);

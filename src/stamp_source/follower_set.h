@@ -55,10 +55,9 @@ class FollowerSet {
   std::set<std::uint64_t> polled_writers_;
   std::uint64_t last_polled_writer_ = 0;
   std::vector<std::uint64_t> writers_without_files_;
-  /// Has the current positions.
   std::set<std::uint64_t> running_writers_;
-  std::set<std::uint64_t> dead_writers_;
   std::set<std::uint64_t> newly_dead_writers_;
+  /// Has the current positions.
   IndexCheckpoint checkpoint_;
   bool is_checkpoint_changed_ = true;
   bool is_checkpoint_due_ = false;

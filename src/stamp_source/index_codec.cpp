@@ -169,7 +169,7 @@ void visit_position_numbers(MaybeConst<WriterPosition> auto& position, std::uint
     visitor(counter_event_count);
   } else {
     visitor(position.file_watermark_ns, position.reindexed_end_ns, position.max_lateness_ns,
-            position.is_imported);
+            position.dead_end_offset, position.is_imported);
   }
   visitor(position.watermark_ns, position.max_time_ns, position.is_in_gap,
           position.placement.initial_time_ns);

@@ -32,6 +32,8 @@ struct WriterPosition {
   /// The writer's files from before this time may have been indexed, merged and deleted. It is
   /// kNoTimeNs once the position has passed it.
   std::int64_t reindexed_end_ns = stamp_format::kNoTimeNs;
+  /// The `event_end_offset` of the record by which the writer was found dead.
+  std::uint64_t dead_end_offset = 0;
   /// The writer's files have appeared without a registration, in a directory that was already
   /// indexed. Its lock elsewhere is then no sign of a replaced directory.
   bool is_imported = false;

@@ -189,10 +189,12 @@ class DirectoryPublisher final : public StampPublisher {
     }
     running_writers_ = followers_.get_running_writers();
     // A copy of a running writer's files has no lock, like the files of a killed writer.
-    unreachable_writers_.merge(select_running_writers(followers_.get_newly_dead_writers()));
-    std::erase_if(unreachable_writers_, [this](std::uint64_t writer_id) {
-      return running_writers_.contains(writer_id) || followers_.is_writer_closed(writer_id);
+    const std::set<std::uint64_t>& dead_writers = followers_.get_newly_dead_writers();
+    std::erase_if(unreachable_writers_, [&](std::uint64_t writer_id) {
+      return running_writers_.contains(writer_id) || dead_writers.contains(writer_id) ||
+             followers_.is_writer_closed(writer_id);
     });
+    unreachable_writers_.merge(select_running_writers(dead_writers));
     // A locked registration is current, so it shows each event that this directory lacks.
     std::erase_if(old_directory_writers_, [this](std::uint64_t writer_id) {
       const auto registration = RegistrationReader::open(directory_.get_path(), writer_id);

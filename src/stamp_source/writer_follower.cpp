@@ -181,7 +181,8 @@ Result<WriterFollower::Step> WriterFollower::follow_unlocked_file(
   // Only an outdated copy of the registration has made such a writer look dead.
   if (position_.state == State::kDead && evidence.record &&
       (registration.is_locked() || recorded_kind == BlockKind::kEndOfSeries ||
-       evidence.record->watermark_ns > position_.file_watermark_ns)) {
+       evidence.record->watermark_ns > position_.file_watermark_ns ||
+       evidence.record->event_end_offset > position_.dead_end_offset)) {
     position_.state = State::kReading;
   }
   const bool is_running = registration.is_locked() && !has_later_file;
@@ -362,7 +363,9 @@ void WriterFollower::record_death(IndexUpdate& update, const FileEvidence& evide
     }
   }
   position_.file_watermark_ns = watermark_ns;
+  position_.dead_end_offset = record.event_end_offset;
   position_.state = State::kDead;
+  is_death_new_ = true;
 }
 
 }  // namespace curlew

@@ -20,6 +20,9 @@ class WriterFollower {
   /// call continues at the same block.
   [[nodiscard]] Result<bool> index_new_blocks(IndexUpdate& update);
 
+  /// Returns whether the writer was found dead since the last call, or was so at the start.
+  [[nodiscard]] bool take_death_flag() { return std::exchange(is_death_new_, false); }
+
   /// Makes the next call examine the files of a writer that had ended.
   void report_change() { has_ended_for_good_ = false; }
 
@@ -66,6 +69,7 @@ class WriterFollower {
   std::optional<FileIndexer> indexer_;
   bool uses_lock_ = false;  ///< The writer is known to lock its files.
   bool has_ended_for_good_ = false;
+  bool is_death_new_ = position_.state == WriterPosition::State::kDead;
   std::uint64_t seen_size_ = 0;  ///< Of the current file when it was last indexed to its end.
 };
 

@@ -205,7 +205,48 @@ class IndexFaultModelTest : public PublishedDirectory, public testing::WithParam
     }
   }
 
+  /// The index moves to a new directory. Each other file is moved, copied or left behind.
+  void replace_directory() {
+    const fs::path old_path = old_directories_.get_path() / std::to_string(++name_count_);
+    fs::rename(directory_.get_path(), old_path);
+    fs::create_directory(directory_.get_path());
+    for (const fs::path& path : list_files(old_path, "")) {
+      const fs::path new_path = get_path(path.filename().string());
+      const bool is_stamp_file = path.extension() == ".stamps";
+      // Without its registration, nothing would show an ended writer's files.
+      if (const std::int64_t kind = draw(is_stamp_file ? 3 : 2); kind == 0 || is_directory(path)) {
+        fs::rename(path, new_path);
+      } else if (kind == 1) {
+        fs::copy_file(path, new_path);
+        durable_contents_[identify_file(new_path)] = read_whole_file(new_path);
+      }
+    }
+    restart_publisher();
+    if (draw(2) == 0) {
+      update_slices();
+    }
+    for (ModelWriter& writer : writers_) {
+      if (writer.files) {
+        run_sync(writer, [&] { writer.files->record_progress(now_ns_ - kModelDelayNs); });
+      }
+    }
+  }
+
+  /// The publisher prefers each file to its shorter copies.
+  void restore_old_directories() {
+    for (const fs::path& old_path : list_files(old_directories_.get_path(), "")) {
+      for (const fs::path& path : list_files(old_path, ".stamps")) {
+        if (path.extension() == ".stamps") {
+          fs::rename(path, get_path(fmt::format("restored {}.stamps", ++name_count_)));
+        }
+      }
+    }
+  }
+
   void inject_fault(ModelWriter& writer) {
+    if (replaces_directory_ && draw(3) == 0) {
+      return replace_directory();
+    }
     const std::vector<fs::path> paths = list_files(get_path(), ".stamps");
     if (paths.empty()) {
       return;
@@ -221,6 +262,8 @@ class IndexFaultModelTest : public PublishedDirectory, public testing::WithParam
       restart_publisher();
     } else if (kind == 1) {
       restore_files();
+    } else if (replaces_directory_) {  // Two directories can give one name to different files.
+      fs::rename(path, archive_.get_path() / fmt::format("moved {}.stamps", ++name_count_));
     } else if (faults_ == FaultSet::kMoves) {
       fs::rename(path, archive_.get_path() / path.filename());
     } else if (kind < 4) {
@@ -328,7 +371,9 @@ class IndexFaultModelTest : public PublishedDirectory, public testing::WithParam
     }
   }
 
-  const FaultSet faults_ = static_cast<FaultSet>(GetParam() % 3);
+  bool replaces_directory_ = false;
+  TemporaryDirectory old_directories_;
+  FaultSet faults_ = static_cast<FaultSet>(GetParam() % 3);
   std::mt19937_64 random_{static_cast<std::uint64_t>(GetParam())};
   TemporaryDirectory archive_;
   std::map<decltype(identify_file({})), std::string> durable_contents_;
@@ -352,6 +397,7 @@ void IndexFaultModelTest::run_model() {
     writer.files.reset();
   }
   restore_files();
+  restore_old_directories();
   now_ns_ += 10 * kSecondNs;
   // The publisher examines one page, and the losses, in every tenth update.
   for (int update = 0; update < 60; ++update) {
@@ -372,6 +418,12 @@ TEST_P(IndexFaultModelTest, CompleteSlicesHaveEveryConfirmedEventAndGapsHaveACau
 TEST_P(IndexFaultModelTest, HoldsWithoutNotifications) {
   change_detection_ = ChangeDetection::kPolling;
   restart_publisher();
+  run_model();
+}
+
+TEST_P(IndexFaultModelTest, HoldsIfTheDirectoryIsReplaced) {
+  replaces_directory_ = true;
+  faults_ = FaultSet::kMoves;
   run_model();
 }
 
