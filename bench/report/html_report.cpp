@@ -111,8 +111,8 @@ Json tabulate_servers(const Score& score) {
                     format_figure(queue.max_wait_us),
                     queue.swell ? format_figure(*queue.swell) + "x" : "-"});
   }
-  return make_table({"Server", "Requests", "Quiet mean wait, us", "Peak mean wait, us",
-                     "Longest wait, us", "Swell of wait plus service"},
+  return make_table({"Server", "Requests after the warmup", "Quiet mean wait, us",
+                     "Peak mean wait, us", "Longest wait, us", "Swell of wait plus service"},
                     rows);
 }
 

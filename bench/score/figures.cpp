@@ -124,7 +124,8 @@ std::vector<ScoreFigure> list_figures(const Score& score) {
       {"Bound within 50 us", describe_share(fleet.bound_within_target),
        "Share of all probes answered with a bound of at most 50 us."},
       {"Proved within 50 us", describe_share(fleet.proved_within_target),
-       "Share of all probes answered with such a bound that is not route-compensated."},
+       "Share of all probes answered with such a bound that holds true time and is not "
+       "route-compensated."},
       {"Refined within 50 us", describe_share(fleet.refined_within_target),
        "Share of all probes answered with a time that the history, with its later proofs, shows to "
        "be within 50 us."},
@@ -170,7 +171,7 @@ std::vector<ScoreFigure> list_figures(const Score& score) {
       {"Checked stamps", describe_count(score.checked_stamp_count, score.checked_stamp_count > 0),
        "Stamps that the live bench checked in addition to the probes."},
       {"Exchanges", describe_count(score.exchange_count),
-       "Completed requests of hosts to time servers."},
+       "Completed requests of hosts to time servers, including those of the warmup."},
       {"Wall time, s", describe_number(wall_time_s, format_figure), "Real duration of the run."}};
   auto position = std::ranges::find(figures, "Fleet spread, us", &ScoreFigure::label);
   for (std::size_t index = 0; index < kBoundTermCount; ++index) {

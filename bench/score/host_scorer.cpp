@@ -116,8 +116,8 @@ void HostScorer::record_probe(const Probe& probe, Tally& tally) {
     const double rate_error_ppb = measure_rate_error_ppb(probe);
 
     checks.answer_count.add_value(1);
-    checks.uncovered_count.add_value(probe.true_time < answer.earliest ||
-                                     probe.true_time > answer.latest);
+    const bool is_covered = answer.earliest <= probe.true_time && probe.true_time <= answer.latest;
+    checks.uncovered_count.add_value(!is_covered);
     checks.oversized_count.add_value(bound_ns > score_limits::kMaxBound.count());
     span.within_target_count.add_value(is_within_target(error_ns));
     span.min_error_ns.add_value(error_ns);
@@ -128,7 +128,7 @@ void HostScorer::record_probe(const Probe& probe, Tally& tally) {
     host.max_error_ns.add_value(std::abs(error_ns));
     proofs.bound_within_100us_count.add_value(bound_ns <= score_limits::kRegulatoryError.count());
     proofs.route_compensated_count.add_value(answer.route_compensated);
-    proofs.proved_within_target_count.add_value(is_within_target(bound_ns) &&
+    proofs.proved_within_target_count.add_value(is_within_target(bound_ns) && is_covered &&
                                                 !answer.route_compensated);
     if (answer.rate_bound_ppb) {
       proofs.rate_bound_ppt.add_value(convert_to_ppt(std::abs(*answer.rate_bound_ppb)));

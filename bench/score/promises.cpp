@@ -134,6 +134,9 @@ PromiseVerdict evaluate_liars(const TallyData& data) {
   if (verdict.status == PromiseStatus::kNotExercised) {
     verdict.evidence += " while one or two servers lied";
   }
+  if (verdict.status == PromiseStatus::kBroken) {
+    verdict.evidence += ", counting only answers while one or two servers lied";
+  }
   if (verdict.status != PromiseStatus::kHeld) {
     return verdict;
   }
@@ -208,14 +211,20 @@ PromiseVerdict evaluate_results(const StorageSummary& storage) {
           format_count(storage.batch_count, "batch", "es") + " read back intact"};
 }
 
-void add_violation_times(const TallyData& data, PromiseVerdict& verdict) {
+void add_violation_extent(const TallyData& data, PromiseVerdict& verdict) {
   accumulators::TimeRange times;
+  std::int64_t host_count = 0;
   for (std::size_t host_index = 0; host_index < data.layout.host_count; ++host_index) {
     for (const BrokenPromise& promise : list_broken_promises(data, host_index)) {
       if (promise.name == verdict.name) {
         merge_into(times, promise.times);
+        ++host_count;
       }
     }
+  }
+  if (const std::string hosts = format_count(host_count, "host");
+      host_count > 1 && !verdict.evidence.starts_with(hosts)) {
+    verdict.evidence += fmt::format("; {} broke it in all", hosts);
   }
   if (!times.is_empty()) {
     verdict.first_violation_time = Duration{times.first_ns.value};
@@ -261,7 +270,7 @@ std::array<PromiseVerdict, 5> evaluate_promises(const TallyData& data,
                       evaluate_calibration(data.restarts), evaluate_results(storage)};
   for (PromiseVerdict& verdict : verdicts) {
     if (verdict.status == PromiseStatus::kBroken) {
-      add_violation_times(data, verdict);
+      add_violation_extent(data, verdict);
     }
   }
   return verdicts;

@@ -92,6 +92,7 @@ void find_worst_hosts(const Tally& tally, Score& score) {
                       host.host_index);
   });
   const std::array cited_hosts{
+      std::ranges::max_element(hosts, {}, &HostSummary::max_error_us),
       std::ranges::find(hosts, score.worst_host_within_target, &HostSummary::within_target),
       std::ranges::find(hosts, score.worst_host_coverage, &HostSummary::coverage),
       std::ranges::find(hosts, score.worst_host_rate_coverage, &HostSummary::rate_coverage),

@@ -1,4 +1,4 @@
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <utility>
@@ -8,6 +8,7 @@
 #include "bench/score/score_limits.h"
 #include "common/duration_text.h"
 #include "common/number_text.h"
+#include "common/text.h"
 #include "common/text_table.h"
 
 namespace curlew {
@@ -17,6 +18,28 @@ using Row = std::vector<std::string>;
 
 std::string format_status(PromiseStatus status) {
   return status == PromiseStatus::kBroken ? "BROKEN" : format_status_label(status);
+}
+
+/// Returns the first distinct values of `key` in the run's scenario, each of whose keys has a line.
+std::string describe_scenario_key(const RunDescription& run, std::string_view key,
+                                  std::string_view default_value) {
+  constexpr std::size_t kMaxValueCount = 3;
+  const std::string prefix = fmt::format("{} = ", key);
+  std::vector<std::string> values;
+  for (const std::string_view line : split_lines(run.scenario_text)) {
+    if (line.starts_with(prefix)) {
+      std::string value(line.substr(prefix.size()));
+      std::erase(value, '"');
+      if (value != default_value && std::ranges::count(values, value) == 0) {
+        values.push_back(std::move(value));
+      }
+    }
+  }
+  if (values.size() > kMaxValueCount) {
+    values.resize(kMaxValueCount);
+    values.emplace_back("...");
+  }
+  return values.empty() ? "" : fmt::format(", {} {}", key, fmt::join(values, " / "));
 }
 
 /// Returns rows of a label and one figure for each score. Omits figures that no score has.
@@ -52,8 +75,10 @@ std::string format_run_settings(const RunDescription& run) {
   const std::string warmup = run.warmup > Duration{}
                                  ? fmt::format(" after {} of warmup", format_duration(run.warmup))
                                  : "";
-  return fmt::format("{}, {}, {}{}, seed {}", run.mode, format_count(count_hosts(run), "host"),
-                     format_duration(run.duration - run.warmup), warmup, run.seed);
+  return fmt::format("{}, {}, {}{}, seed {}{}{}", run.mode, format_count(count_hosts(run), "host"),
+                     format_duration(run.duration - run.warmup), warmup, run.seed,
+                     describe_scenario_key(run, "route_floors", "false"),
+                     describe_scenario_key(run, "min_delay", "0s"));
 }
 
 std::string_view get_goal_label(const Score& score) {
@@ -144,13 +169,19 @@ std::string format_score_comparison(std::span<const Score> scores) {
   append_row("50 us goal", get_goal_label);
   append_row("Verdict", [](const Score& score) { return get_verdict_name(score.verdict); });
 
-  std::vector<Row> defects;
+  std::vector<Row> notes;
+  const bool has_equal_settings = std::ranges::all_of(scores, [&](const Score& score) {
+    return format_run_settings(score.run) == format_run_settings(scores[0].run);
+  });
   for (const Score& score : scores) {
+    if (!has_equal_settings) {
+      notes.push_back({score.storage.run_id, format_run_settings(score.run)});
+    }
     for (const std::string& defect : list_run_defects(score)) {
-      defects.push_back({score.storage.run_id, defect});
+      notes.push_back({score.storage.run_id, defect});
     }
   }
-  return format_table(rows) + (defects.empty() ? "" : "\n") + format_table(defects);
+  return format_table(rows) + (notes.empty() ? "" : "\n") + format_table(notes);
 }
 
 std::string format_score_list_text(std::span<const Score> scores) {

@@ -17,8 +17,11 @@ namespace curlew {
                                            sim::ScenarioTime time) {
   // A prime, so that the samples do not follow the period of a server's updates or of a fault.
   constexpr std::uint64_t kProbesPerSample = 127;
+  // Divides that period in the golden ratio, so that even a few hosts sample all of it evenly.
+  constexpr std::uint64_t kHostStride = 49;
+  const std::uint64_t probe_index = (time - scenario.warmup) / scenario.probe_interval;
   return time >= scenario.warmup &&
-         ((time - scenario.warmup) / scenario.probe_interval + host_index) % kProbesPerSample == 0;
+         (probe_index + kHostStride * host_index) % kProbesPerSample == 0;
 }
 
 /// Splits the bound of `reading`, which has a time, as `curlewctl status` explains it. No term is

@@ -101,6 +101,15 @@ TEST_F(PromisesTest, WrongRateBoundsOnOneHostBreakTheBoundPromise) {
             "2 of 1,001 rate bounds on host 0 exclude the true rate; from 16m40s to 16m41s");
 }
 
+TEST_F(PromisesTest, EvidenceCountsEveryHostThatBrokeThePromise) {
+  for (const std::uint32_t host_index : {0, 1}) {
+    Probe probe = make_probe(1s);
+    probe.answer->rate.ppb += *probe.answer->rate_bound_ppb + 1;
+    record_probe(probe, host_index);
+  }
+  EXPECT_THAT(get_score().promises[0].evidence, testing::HasSubstr("; 2 hosts broke it in all;"));
+}
+
 TEST_F(PromisesTest, RunWithoutAnswersIsInconclusive) {
   EXPECT_EQ(get_score().verdict, RunVerdict::kInconclusive);
   record_probe(make_unanswered_probe(0s));

@@ -48,9 +48,19 @@ TEST_F(ScoreTest, OnlyCompleteAndValidRunThatKeepsItsPromisesMeetsGoal) {
   EXPECT_EQ(is_goal_met(compute_score(run, invalid_tally)), std::nullopt);
 
   record_probe(make_probe(100s, 40us, 20us));
-  ASSERT_EQ(get_score().fleet.proved_within_target, 1);
+  ASSERT_EQ(get_score().fleet.bound_within_target, 1);
+  // A false bound is no proof, and the others alone would meet the goal.
+  ASSERT_EQ(get_score().fleet.proved_within_target, 100.0 / 101);
   EXPECT_EQ(is_goal_met(get_score()), false);
   EXPECT_THAT(describe_goal(get_score()), testing::HasSubstr("missed: a run that breaks"));
+}
+
+TEST_F(ScoreTest, SettingsNameRouteFloorsAndDeclaredDelays) {
+  run.scenario_text = "route_floors = false\n[[link]]\nmin_delay = \"0s\"\n";
+  const std::string default_settings = format_run_settings(run);
+  run.scenario_text = "route_floors = true\nmin_delay = \"18us\"\nmin_delay = \"2ms\"\n";
+  EXPECT_EQ(format_run_settings(run),
+            default_settings + ", route_floors true, min_delay 18us / 2ms");
 }
 
 TEST_F(ScoreTest, WarmupIsNotScored) {

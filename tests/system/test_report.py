@@ -12,6 +12,7 @@ from programs import SOURCE_DIRECTORY, run_program, wait_until
 from recorded_runs import record_run, run_bench, start_recording
 from selenium import webdriver
 from selenium.webdriver.common.by import By
+from selenium.webdriver.common.keys import Keys
 from selenium.webdriver.remote.webelement import WebElement
 
 # Lines are the only opaque, strongly coloured pixels of a chart.
@@ -226,7 +227,9 @@ def test_nothing_is_clipped_at_390_px(
         browser.execute_cdp_cmd("Emulation.clearDeviceMetricsOverride", {})
 
 
-def test_tap_shows_values_and_swipe_scrolls(browser: webdriver.Chrome, comparison_url: str) -> None:
+def test_tap_shows_values_drag_zooms_and_swipe_scrolls(
+    browser: webdriver.Chrome, comparison_url: str
+) -> None:
     def touch_screen(points: list[dict[str, float]]) -> None:
         for index, point in enumerate(points):
             event = {"type": "touchMove" if index else "touchStart", "touchPoints": [point]}
@@ -244,6 +247,9 @@ def test_tap_shows_values_and_swipe_scrolls(browser: webdriver.Chrome, compariso
 
         touch_screen([{"x": x, "y": y}])
         wait_until(lambda: all(read_texts(browser, ".legend b")[:6]), "the tapped values")
+        labels = read_texts(browser, ".dygraph-axis-label-x")
+        touch_screen([{"x": x + 20 * step, "y": y} for step in range(10)])
+        wait_until(lambda: read_texts(browser, ".dygraph-axis-label-x") != labels, "the zoom")
         touch_screen([{"x": x, "y": y - 20 * step} for step in range(10)])
         wait_until(
             lambda: browser.execute_script("return scrollY") > initial_scroll + 100, "the scroll"
@@ -287,3 +293,58 @@ def test_prints_whole_charts_fault_bars_and_the_verdict(
     assert text.count("Scenario time (h:mm:ss)") == len(find_elements(browser, ".plot"))
     assert "step 200ms" in text
     assert find_elements(browser, ".plot")[0].rect["width"] == screen_width
+
+
+def test_shift_drag_pans_every_chart(browser: webdriver.Chrome, comparison_url: str) -> None:
+    open_view(browser, comparison_url + "#run-1")
+    plot = find_elements(browser, ".plot")[0]
+    drag_on_chart(browser, plot, -300, 0)
+    last_marker_x = find_elements(browser, ".fault")[-1].rect["x"]
+    pan = webdriver.ActionChains(browser).key_down(Keys.SHIFT).click_and_hold(plot)
+    pan.move_by_offset(-50, 0).move_by_offset(-200, 0).release().key_up(Keys.SHIFT).perform()
+    assert find_elements(browser, ".fault")[-1].rect["x"] < last_marker_x - 50
+
+
+def test_list_of_faults_stays_in_the_window(browser: webdriver.Chrome, comparison_url: str) -> None:
+    open_view(browser, comparison_url + "#run-1")
+    plot = find_elements(browser, ".plot")[-1]
+    browser.execute_script("arguments[0].scrollIntoView({block: 'end'})", plot)
+    webdriver.ActionChains(browser).move_to_element(plot).perform()
+    script = """const list = document.querySelector(".active-faults:not(:empty)");
+        const {top, bottom} = list.getBoundingClientRect();
+        return [top, innerHeight - bottom];"""
+    assert min(browser.execute_script(script)) >= 0
+
+
+def test_comparison_has_the_evidence_and_explains_absent_figures(
+    browser: webdriver.Chrome, comparison_url: str
+) -> None:
+    open_view(browser, comparison_url)
+    evidence = read_texts(browser, ".evidence td:last-child")
+    assert len(evidence) == 2 and "only answers while one or two servers lied" in evidence[1]
+    assert any("Needs Curlew's history" in text for text in read_texts(browser, ".promises small"))
+    assert "Honest width" in read_texts(browser, "dt")
+
+
+def test_twelve_sites_have_distinct_colours_and_print_as_rows(
+    browser: webdriver.Chrome, tmp_path: Path
+) -> None:
+    names = [f"a-site-with-a-long-name-{index}" for index in range(12)]
+    text = 'name = "sites"\nduration = "2m"\nwarmup = "1m"\n'
+    text += '[[site]]\nname = "core"\nhosts = 0\n[[server]]\nname = "s"\nsite = "core"\n'
+    for name in names:
+        text += f'[[site]]\nname = "{name}"\nhosts = 1\n'
+        text += f'[[link]]\nbetween = ["core", "{name}"]\ndelay = "20us"\n'
+    (tmp_path / "sites.toml").write_text(text)
+    run_bench(tmp_path, "simulate", "sites.toml")
+    open_report(browser, tmp_path)
+    script = """const legend = [...document.querySelectorAll(".chart")]
+          .find((chart) => chart.querySelector("h3").textContent === "Largest error, us")
+          .querySelector(".legend");
+        return [...legend.querySelectorAll(".swatch")].map((swatch) => swatch.style.color);"""
+    colors = browser.execute_script(script)
+    assert len(set(colors)) == len(colors) > 12
+    browser.execute_script("document.body.style.fontFamily = 'DejaVu Sans'")
+    browser.execute_script("dispatchEvent(new Event('beforeprint'))")
+    assert not find_elements(browser, ".stacked")
+    assert not browser.execute_script(LIST_CLIPPED_ELEMENTS)

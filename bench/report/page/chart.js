@@ -14,10 +14,12 @@ const TICK_INTERVALS = [
 ];
 const SECONDS_PER_DAY = 86400;
 const PIXELS_PER_TICK = 64;
+const MIN_TOUCH_ZOOM_PIXELS = 30;
 const MAX_LISTED_FAULTS_PER_KIND = 6;
 
 function getSeriesColor(index) {
-  return SERIES_COLORS[index % SERIES_COLORS.length];
+  // Past the palette, hues advance by the golden angle, so that no two lines share a colour.
+  return SERIES_COLORS[index] ?? `hsl(${Math.round(index * 137.5)}, 65%, ${index % 2 ? 30 : 50}%)`;
 }
 
 function formatScenarioTime(seconds) {
@@ -178,6 +180,33 @@ function buildInteractionModel() {
   return Object.fromEntries(handlers.filter(([name]) => !name.startsWith("touch")));
 }
 
+/** Calls `zoomTo` after a sideways drag of one finger. The browser cancels one that scrolls. */
+function addTouchZoom(plot, graph, zoomTo) {
+  let startX = null;
+  const getOffset = (event) => event.clientX - plot.getBoundingClientRect().x;
+  plot.addEventListener("pointerdown", (event) => {
+    startX = event.pointerType === "touch" && event.isPrimary ? getOffset(event) : null;
+  });
+  plot.addEventListener("pointerup", (event) => {
+    if (startX !== null && Math.abs(getOffset(event) - startX) >= MIN_TOUCH_ZOOM_PIXELS) {
+      const times = [startX, getOffset(event)].map((offset) => graph.toDataXCoord(offset));
+      zoomTo(Math.min(...times), Math.max(...times));
+    }
+  });
+}
+
+/** Shows `list` above its chart if it would end below the window. */
+function keepInWindow(list) {
+  list.classList.remove("above");
+  const { bottom, height } = list.getBoundingClientRect();
+  if (bottom > innerHeight) {
+    const chartTop = list.parentElement.getBoundingClientRect().top;
+    // Without room above the chart either, the list covers its top.
+    list.style.marginBottom = `${Math.min(0, chartTop - height)}px`;
+    list.classList.add("above");
+  }
+}
+
 /** The charts of one view, which zoom together. */
 class ChartGroup {
   #drawFunctions = [];
@@ -259,6 +288,7 @@ class ChartGroup {
   #drawChart(card, lines, rows, { isShare, hasTarget }) {
     const showValues = ([time, ...values], activeFaults = []) => {
       card.querySelector(".active-faults").replaceChildren(...activeFaults);
+      keepInWindow(card.querySelector(".active-faults"));
       card.querySelector(".cursor-time").textContent = values.length
         ? formatScenarioTime(time)
         : "";
@@ -276,7 +306,12 @@ class ChartGroup {
       { color, strokePattern: isDashed ? [3, 3] : null },
     ]);
     const valueAxis = buildValueAxis(rows, isShare, hasTarget);
-    const chart = new Dygraph(card.querySelector(".plot"), rows, {
+    const zoomTo = (low, high) => {
+      this.#zoomWindow = [low, high];
+      this.#showWindow(this.#zoomWindow);
+    };
+    const plot = card.querySelector(".plot");
+    const chart = new Dygraph(plot, rows, {
       labels: ["time", ...series.map(([name]) => name)],
       series: Object.fromEntries(series),
       legend: "never",
@@ -294,10 +329,7 @@ class ChartGroup {
       highlightCallback: (_event, _time, _points, rowIndex) =>
         showValues(rows[rowIndex], this.#listActiveFaults(rows, rowIndex)),
       unhighlightCallback: () => showValues([]),
-      zoomCallback: (low, high) => {
-        this.#zoomWindow = [low, high];
-        this.#showWindow(this.#zoomWindow);
-      },
+      zoomCallback: zoomTo,
       underlayCallback: (canvas, area, graph) => {
         const faultRows = this.#faultGroups.map((group) => markFaults(group, canvas, area, graph));
         card.querySelector(".fault-rows").replaceChildren(...faultRows);
@@ -305,6 +337,13 @@ class ChartGroup {
           markTarget(canvas, area, graph);
         }
       },
+    });
+    addTouchZoom(plot, chart, zoomTo);
+    // dygraphs pans on a drag with Shift or Alt, and has no callback for that.
+    plot.addEventListener("mousedown", (event) => {
+      if (event.shiftKey || event.altKey) {
+        window.addEventListener("mouseup", () => zoomTo(...chart.xAxisRange()), { once: true });
+      }
     });
     this.#valueRanges.set(chart, valueAxis.valueRange);
     return chart;

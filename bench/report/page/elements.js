@@ -1,5 +1,7 @@
 // Builds the page's elements. Strings become text nodes and are never parsed as HTML.
 
+const MIN_PRINT_PERCENT = 50;
+
 /** `selector` is a tag name followed by class names, as in "div.card.large". */
 function createElement(selector, ...children) {
   const [tagName, ...classNames] = selector.split(".");
@@ -41,12 +43,22 @@ function createTable(className, headings, rows) {
   );
 }
 
-/** Shows each row of a table that is wider than its card as a list of headings and values. */
+/**
+ * Shows each row of a table that is wider than its card as a list of headings and values. On paper,
+ * where that would take a page for every few rows, it shrinks the table.
+ */
 function fitTables() {
   for (const table of document.querySelectorAll("table")) {
     table.classList.remove("stacked");
+    table.style.zoom = "";
     const card = table.parentElement;
-    table.classList.toggle("stacked", card.scrollWidth > card.clientWidth);
+    const isTooWide = () => card.scrollWidth > card.clientWidth;
+    if (document.body.classList.contains("printing")) {
+      for (let percent = 95; percent >= MIN_PRINT_PERCENT && isTooWide(); percent -= 5) {
+        table.style.zoom = `${percent}%`;
+      }
+    }
+    table.classList.toggle("stacked", isTooWide());
   }
 }
 

@@ -13,11 +13,16 @@ const HEADLINE_LABELS = [
   "Bound, us (p99)",
 ];
 
+const ABSENCE_REASONS = {
+  "Refined within 50 us": "Needs Curlew's history.",
+};
+
 const GENERAL_DEFINITIONS = [
   ["Answer", "A time, and an interval that should hold true time."],
   ["p50, p99, p99.9", "The value that 50%, 99% or 99.9% of the observations do not exceed."],
   ["Scenario time", "Time since the start of the run, including its warmup."],
   ["Backward steps", "Answers earlier than a previous answer of the same host."],
+  ["Honest width", "The width that a host's proved interval would have if the liars were silent."],
   ["Wait", "Time that a request spends in a server's queue."],
 ];
 
@@ -39,12 +44,17 @@ function createTerm(label, figure) {
   return Object.assign(createElement("span.term", label), { title: figure?.definition ?? "" });
 }
 
+function describeAbsence(label) {
+  return ABSENCE_REASONS[label] ?? "Not observed.";
+}
+
 function createHeadlines(run) {
   const figures = indexFigures(run);
   const createHeadline = (label) => {
     const figure = figures.get(label);
     const value = createElement("strong", figure?.text ?? "-");
-    return createElement("div.card", value, createTerm(label, figure));
+    const reason = figure ? "" : createElement("small", describeAbsence(label));
+    return createElement("div.card", value, createTerm(label, figure), reason);
   };
   return createElement("div.grid.headlines", HEADLINE_LABELS.map(createHeadline));
 }
@@ -88,7 +98,7 @@ function compareFigures(runs, labels) {
     const createCell = (figure, index) =>
       index > 0 && figure && figures[0]
         ? [figure.text, createElement("small.change", formatChange(figure, figures[0]))]
-        : (figure?.text ?? "-");
+        : (figure?.text ?? ["-", createElement("small", describeAbsence(label))]);
     return [createTerm(label, figures.find(Boolean)), ...figures.map(createCell)];
   });
 }

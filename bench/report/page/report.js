@@ -172,6 +172,11 @@ function createRunView(run, charts) {
     ),
     createRunTable("sites"),
     createElement("h2", "Worst hosts"),
+    createElement(
+      "p.note",
+      "Ranked by backward steps, broken promises, coverage, share within 50 us and largest error. " +
+        "After the first ten come any other hosts that are the worst by one figure.",
+    ),
     createTable("hosts", run.worst_hosts.headings, worstHostRows),
     ...createFailingHosts(run),
     createElement("h2", "Server queues"),
@@ -221,6 +226,11 @@ function createComparisonView(charts) {
       createRow(title, (run) => createBadge(run.promises[index].status)),
     ),
   ];
+  const evidenceRows = runs.flatMap((run, runIndex) =>
+    run.promises.flatMap(({ status, evidence }, index) =>
+      status === "broken" ? [[labels[runIndex], PROMISE_TITLES[index], evidence]] : [],
+    ),
+  );
   const settingRows = runs.map((run, index) => [labels[index], run.settings, run.id]);
   return [
     createElement("h1", "Side by side"),
@@ -235,6 +245,9 @@ function createComparisonView(charts) {
         "beside the share answered.",
     ),
     createTable("promises", ["", ...labels], summaryRows),
+    evidenceRows.length > 0
+      ? createTable("evidence.prose", ["Run", "Broken promise", "Evidence"], evidenceRows)
+      : "",
     createElement("h2", "Fleet over time"),
     createChartHelp(),
     createGrid(createChart("Error p99, us", "error_us.p99", { isLarge: true, hasTarget: true })),
