@@ -67,12 +67,17 @@ class TableReader {
   mutable std::atomic<std::size_t> last_piece_index_ = 0;
 };
 
+std::atomic<SuspendedTimeReader> suspended_time_reader = nullptr;
+
 std::optional<CounterSource> open_table_counter(const std::filesystem::path& runtime_directory) {
   const std::optional<CounterTable> table = open_counter_table(runtime_directory);
   if (!table) {
     return std::nullopt;
   }
-  return CounterSource(table->boot_id, TableReader(*table));
+  const SuspendedTimeReader read_suspended_time = suspended_time_reader;
+  return CounterSource(
+      table->boot_id, TableReader(*table),
+      read_suspended_time != nullptr ? read_suspended_time(runtime_directory).count() : 0);
 }
 
 }  // namespace
@@ -120,6 +125,9 @@ std::optional<CounterTable> open_counter_table(const std::filesystem::path& runt
   return CounterTable{header->boot_id, knots, std::move(mapping)};
 }
 
-void enable_table_counter() { CounterSource::set_external_opener(open_table_counter); }
+void enable_table_counter(SuspendedTimeReader read_suspended_time) {
+  suspended_time_reader = read_suspended_time;
+  CounterSource::set_external_opener(open_table_counter);
+}
 
 }  // namespace curlew

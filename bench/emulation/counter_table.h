@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <filesystem>
 #include <optional>
@@ -41,7 +42,12 @@ struct CounterTable {
 [[nodiscard]] std::optional<CounterTable> open_counter_table(
     const std::filesystem::path& runtime_directory);
 
+using SuspendedTimeReader =
+    std::chrono::nanoseconds (*)(const std::filesystem::path& runtime_directory);
+
 /// Makes each daemon and Clock of this process read the table as its counter of kind kExternal.
-void enable_table_counter();
+/// `read_suspended_time` gives the time for which the machine had been suspended when a Clock opens
+/// its counter.
+void enable_table_counter(SuspendedTimeReader read_suspended_time = nullptr);
 
 }  // namespace curlew

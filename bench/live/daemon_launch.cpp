@@ -67,7 +67,7 @@ std::string format_configuration(const sim::Scenario& scenario,
     text << "address = " << std::quoted(server.address.to_string())
          << "\nprotocol = " << std::quoted(source.kind == sim::ServerKind::kPtp ? "ptp" : "ntp")
          << '\n';
-    if (source.kind == sim::ServerKind::kNtp) {
+    if (source.kind == sim::ServerKind::kNtp && source.interleaved) {
       text << "interleaved = true\n";
     }
     write_duration("min_forward_delay", server.min_delays.forward);

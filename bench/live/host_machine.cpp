@@ -2,7 +2,19 @@
 
 #include <algorithm>
 
+#include "bench/emulation/fault_injection.h"
+
 namespace curlew {
+
+HostMachine::HostMachine(const sim::Scenario& scenario, std::size_t host_index,
+                         sim::ScenarioTime start_time)
+    : counters_(BootCounter::build_counters(scenario, host_index, start_time)),
+      faults_(sim::build_fault_schedule(scenario, host_index)) {
+  // The applications get a new Clock after each suspend.
+  enable_table_counter([](const std::filesystem::path& runtime_directory) {
+    return FaultFile(runtime_directory / kFaultFileName).read_faults().suspended_duration;
+  });
+}
 
 const BootCounter& HostMachine::get_counter(sim::ScenarioTime time) const {
   return *std::prev(std::ranges::upper_bound(counters_.begin() + 1, counters_.end(), time, {},

@@ -4,6 +4,7 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <string_view>
 #include <vector>
 
 #include "bench/live/checked_clock.h"
@@ -12,14 +13,13 @@
 
 namespace curlew {
 
+/// Name of a host's FaultFile in its runtime directory.
+inline constexpr std::string_view kFaultFileName = "faults";
+
 /// The part of a live host that other threads use. Thread-safe.
 class HostMachine {
  public:
-  HostMachine(const sim::Scenario& scenario, std::size_t host_index, sim::ScenarioTime start_time)
-      : counters_(BootCounter::build_counters(scenario, host_index, start_time)),
-        faults_(sim::build_fault_schedule(scenario, host_index)) {
-    enable_table_counter();
-  }
+  HostMachine(const sim::Scenario& scenario, std::size_t host_index, sim::ScenarioTime start_time);
 
   /// Returns the counter of the boot that includes `time`.
   [[nodiscard]] const BootCounter& get_counter(sim::ScenarioTime time) const;

@@ -220,7 +220,7 @@ class LiveHost final : public ScoredHost {
   }
 
   [[nodiscard]] std::filesystem::path get_fault_path() const {
-    return environment_.runtime_directory / "faults";
+    return environment_.runtime_directory / kFaultFileName;
   }
 
   /// The daemon keeps the file open, so it has a fixed size and changes in place.

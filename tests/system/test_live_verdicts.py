@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import signal
 import sqlite3
 import subprocess
@@ -70,6 +71,37 @@ def test_pause_of_the_scenario_is_no_lag_of_the_bench(tmp_path: Path) -> None:
         score = read_score(bench, expected_exit_code=0)
     assert 0 < score["metrics"]["max_read_lag_ns"] < 5e9
     assert score["metrics"]["max_timer_lag_ns"] < 5e9
+
+
+def test_suspend_breaks_no_promise(tmp_path: Path) -> None:
+    """The daemons of three hosts run, and the others are dead or paused at the resume."""
+    scenario = write_scenario(
+        tmp_path,
+        14,
+        (1, 'kind = "restart", mode = "crash", duration = "8s", hosts = [0, 2]'),
+        (1, 'kind = "pause", duration = "8s", hosts = [3, 5]'),
+        (2, 'kind = "suspend", duration = "5s"'),
+    )
+    with start_live_bench(scenario) as bench:
+        score = read_score(bench, expected_exit_code=0)
+    assert score["coverage"] == score["worst_host_stamp_coverage"] == 1
+    assert score["availability"] < 1
+
+
+def test_default_mode_of_the_daemon_keeps_the_promises(tmp_path: Path) -> None:
+    scenario = write_scenario(
+        tmp_path,
+        14,
+        (1, 'kind = "server_error", step = "2ms", servers = ["a1", "b1"]'),
+        (3, 'kind = "restart", mode = "crash", duration = "2s"'),
+    )
+    text = re.sub(r'(site = "[ab]")}', r"\1, interleaved = false}", scenario.read_text())
+    assert text.count("interleaved") == SERVER_COUNT
+    scenario.write_text(text)
+    with start_live_bench(scenario) as bench:
+        score = read_score(bench, expected_exit_code=0)
+    assert set(score["promises"].values()) == {"held"}
+    assert score["coverage"] == score["availability"] == 1
 
 
 @pytest.mark.parametrize(
