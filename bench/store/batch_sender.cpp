@@ -126,6 +126,20 @@ bool BatchSender::is_head_committed() const {
       [this](const Member& member) { return member.next_index <= acknowledged_count_; });
 }
 
+// A later commit by a store outside that majority invalidates none of its confirmations.
+bool BatchSender::is_head_confirmed() const {
+  if (members_.size() == 1) {
+    return is_head_committed();
+  }
+  return std::ranges::any_of(members_, [this](const Member& candidate) {
+    return !is_majority_excluded([&](const Member& member) {
+      return member.next_index <= acknowledged_count_ ||
+             member.committed_version > candidate.confirmed_version ||
+             member.confirmed_version < candidate.confirmed_version;
+    });
+  });
+}
+
 bool BatchSender::needs_confirmation(const Member& member) const {
   return members_.size() > 1 && member.next_index > acknowledged_count_ &&
          member.confirmed_version != head_version_ && is_head_committed();
@@ -214,7 +228,7 @@ Result<> BatchSender::send_batches(Member& member, Duration& retry_delay,
     if (is_confirmation) {
       member.confirmed_version = head_version;
     } else if (member.next_index++ == acknowledged_count_) {
-      ++head_version_;
+      member.committed_version = ++head_version_;
     }
     member.last_error.reset();
     lock.unlock();
@@ -250,10 +264,7 @@ Result<ResultStore> BatchSender::connect_to_store(Member& member,
 void BatchSender::acknowledge_batches() {
   const std::scoped_lock order_lock(acknowledgement_mutex_);
   std::unique_lock lock(mutex_);
-  while (!is_majority_excluded([this](const Member& member) {
-    return member.next_index <= acknowledged_count_ ||
-           (members_.size() > 1 && member.confirmed_version != head_version_);
-  })) {
+  while (is_head_confirmed()) {
     const std::shared_ptr<const Batch> batch = queue_[acknowledged_count_ - first_index_];
     lock.unlock();
     if (options_.on_acknowledgement) {
@@ -262,6 +273,9 @@ void BatchSender::acknowledge_batches() {
     lock.lock();
     ++acknowledged_count_;
     ++head_version_;
+    for (Member& member : members_) {
+      member.committed_version = head_version_;
+    }
   }
   release_batches();
 }

@@ -14,8 +14,8 @@
 namespace curlew {
 
 /// Acknowledges batches in order, each once a majority of distinct stores has had it at one
-/// instant. A store can lose a batch unnoticed, so each of them confirms it after the latest commit
-/// of it.
+/// instant. A store can lose a batch unnoticed, so each of them confirms it after all of them have
+/// committed it.
 ///
 /// Each store has a thread that commits one batch at a time and retries after an error, so a slow
 /// store delays no other. A store that has failed resumes at the first unacknowledged batch, and
@@ -59,6 +59,8 @@ class BatchSender {
     StoreState state = StoreState::kOpening;
     /// The store has committed every unacknowledged batch before this one.
     std::uint32_t next_index = 0;
+    /// The value of `head_version_` once the store had committed the head, and it was the head.
+    std::uint64_t committed_version = 0;
     /// The value of `head_version_` at the start of the latest successful confirmation.
     std::uint64_t confirmed_version = 0;
     /// The value of `attempt_count_` at the start of the latest connection or commit.
@@ -67,11 +69,12 @@ class BatchSender {
     std::uint64_t last_error_attempt = 0;
   };
 
-  // The caller of these seven holds `mutex_`.
+  // The caller of these eight holds `mutex_`.
   std::size_t count_members(const std::function<bool(const Member&)>& predicate) const;
   bool is_majority_excluded(const std::function<bool(const Member&)>& is_excluded) const;
   bool is_refused() const;
   bool is_head_committed() const;
+  bool is_head_confirmed() const;
   bool needs_confirmation(const Member& member) const;
   tl::unexpected<Error> join_errors() const;
   void release_batches();

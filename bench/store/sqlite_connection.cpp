@@ -28,6 +28,10 @@ constexpr int kMaxReadAttemptCount = 100;
 /// The default of SQLite's automatic checkpoint.
 constexpr int kCheckpointFrameCount = 1000;
 
+/// Every writer reads and rewrites the log, so one that a long read has grown must shrink when it
+/// starts again. This is twice its size at a checkpoint.
+constexpr const char* kLimitLogSize = "PRAGMA journal_size_limit = 8388608";
+
 constexpr std::size_t kLogChunkBytes = 1 << 20;
 
 tl::unexpected<Error> convert_exception(const SQLite::Exception& exception) {
@@ -210,6 +214,7 @@ class SqliteConnection final : public SqlConnection {
     database_.exec("PRAGMA writable_schema = OFF");
     database_.exec(kRequireDurableCommits);
     database_.exec("PRAGMA journal_mode = WAL");
+    database_.exec(kLimitLogSize);
     database_.exec("PRAGMA schema_version");  // Opens the log of a new database.
     sqlite3_wal_hook(database_.getHandle(), checkpoint_whole_log, nullptr);
     return permit_checkpoints();

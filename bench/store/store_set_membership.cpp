@@ -31,7 +31,9 @@ Result<> StoreSet::prepare_writing(const StoreLocations& locations,
   CURLEW_RETURN_IF_ERROR(stores.check_aliases());
   CURLEW_RETURN_IF_ERROR(stores.check_members(replacements));
   const std::vector<MemberRecords> records = stores.list_records();
-  const std::optional<IncompleteSet> set = find_incomplete_set(records);
+  // check_members() has refused every foreign store that is not one of `replacements`.
+  const std::optional<IncompleteSet> set =
+      replacements.empty() ? std::nullopt : find_incomplete_set(records);
   const bool has_replacement = set && set->foreign_store != nullptr;
   if (has_replacement &&
       set->stores.store_count - set->member_count >= get_majority(set->stores.store_count)) {

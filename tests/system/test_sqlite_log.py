@@ -194,6 +194,21 @@ def test_store_checkpoints_the_whole_log_or_nothing(tmp_path: Path) -> None:
         assert path.stat().st_size > initial_size
 
 
+def test_log_shrinks_after_a_long_read(tmp_path: Path) -> None:
+    record_run(tmp_path, "earlier")
+    log_path = tmp_path / "curlew-results.db-wal"
+    with contextlib.closing(
+        sqlite3.connect(tmp_path / "curlew-results.db", isolation_level=None)
+    ) as connection:
+        # One large transaction grows the log as many commits during a long read do.
+        connection.executescript(
+            "PRAGMA wal_autocheckpoint = 0; CREATE TABLE filler AS SELECT randomblob(30000000)"
+        )
+        assert log_path.stat().st_size > 30e6
+        record_run(tmp_path, "later")
+        assert log_path.stat().st_size <= 8 << 20
+
+
 @requires_mount_namespace
 @pytest.mark.skipif(not os.path.exists("/dev/loop-control"), reason="there is no loop device")
 def test_nearly_full_disk_with_small_blocks_raises_no_sigbus(tmp_path: Path) -> None:
