@@ -2,13 +2,17 @@
 
 #include "bench/store/store_set.h"
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <csignal>
 #include <functional>
 #include <random>
 
 #include "bench/store/batch_sender.h"
+#include "bench/store/outbox_delivery.h"
+#include "platform/file_descriptor.h"
 #include "support/temporary_directory.h"
 
 namespace curlew {
@@ -26,7 +30,8 @@ class StoreSetModelTest : public testing::TestWithParam<int> {
   }
 
   std::filesystem::path get_path(std::size_t index) const {
-    return directory.get_path() / std::to_string(index) / "results.db";
+    return directory.get_path() / std::to_string(index) /
+           fmt::format("results{}.db", replacement_counts[index]);
   }
 
   std::size_t draw_index(std::size_t count) { return generator() % count; }
@@ -58,7 +63,42 @@ class StoreSetModelTest : public testing::TestWithParam<int> {
     run_with_outage(down_indexes, [&] { send_batches(2 * down_indexes.size() < store_count); });
   }
 
-  void send_batches(bool has_majority) {
+  /// Each open() of the store's file blocks while another descriptor holds a lease on it.
+  void record_batches_during_stall(std::size_t index) {
+    std::ignore = std::signal(SIGIO, SIG_IGN);
+    FileDescriptor lease(open(get_path(index).c_str(), O_RDWR | O_CLOEXEC));
+    stall_count += fcntl(lease.get(), F_SETLEASE, F_WRLCK) == 0 ? 1 : 0;
+    send_batches(true, [&lease] { lease.reset(); });
+  }
+
+  /// Follows "Replace it under another name" of bench/docs/results.md.
+  void replace_store(std::size_t index) {
+    StoreLocations others = locations;
+    others.erase(others.begin() + static_cast<std::ptrdiff_t>(index));
+    std::filesystem::remove(get_path(index));
+    ++replacement_counts[index];
+    locations[index] = StoreLocation(get_path(index));
+    ASSERT_TRUE(deliver_outboxes(others, {locations[index]}, 1min));
+    ASSERT_TRUE(deliver_outboxes({locations[index]}, locations, 1min));
+  }
+
+  /// A backup or a repair either fails, or leaves every acknowledged batch in its targets.
+  void check_backup_and_repair() {
+    const TemporaryDirectory backup_directory;
+    const StoreLocation backup(backup_directory.get_path() / "backup.db");
+    if (const auto report = deliver_outboxes(locations, {backup}, 1min);
+        report && report->error_count == 0) {
+      check_read({backup}, true);
+    }
+    if (auto stores = StoreSet::open_stores(locations, {}); stores && stores->scrub_stores()) {
+      for (const StoreLocation& location : locations) {
+        check_read({location}, true);
+      }
+    }
+  }
+
+  void send_batches(
+      bool has_majority, const std::function<void()>& end_fault = [] {}) {
     BatchSender sender(locations, {.on_acknowledgement = [this](const Batch& batch) {
                          acknowledged_batches.push_back(batch);
                        }});
@@ -69,6 +109,7 @@ class StoreSetModelTest : public testing::TestWithParam<int> {
       sender.enqueue_batch(batch);
     }
     const bool is_acknowledged = sender.start_sending(1min) && sender.wait_until_acknowledged(1min);
+    end_fault();
     EXPECT_EQ(is_acknowledged, has_majority);
     EXPECT_EQ(sender.get_acknowledged_count(), has_majority ? 3 : 0);
   }
@@ -121,6 +162,8 @@ class StoreSetModelTest : public testing::TestWithParam<int> {
   }
 
   const std::size_t store_count = GetParam() % 4 == 0 ? 5 : 3;
+  std::vector<int> replacement_counts = std::vector<int>(store_count);
+  int stall_count = 0;
   std::mt19937 generator{static_cast<std::uint32_t>(GetParam())};
   TemporaryDirectory directory;
   StoreLocations locations;
@@ -156,6 +199,33 @@ TEST_P(StoreSetModelTest, NoAcknowledgedBatchIsLostOrHiddenWhileOneStoreLosesDat
                   testing::HasSubstr("--results names 1 of the"));
     }
   }
+}
+
+TEST_P(StoreSetModelTest, NoBackupOrRepairSucceedsWithoutABatchWhileStoresStallOrAreReplaced) {
+  send_batches(true);
+  check_read(locations, true);
+  for (int episode = 0; episode < 2; ++episode) {
+    const std::size_t faulty_index = draw_index(store_count);
+    save_store(faulty_index);
+    record_batches_during_stall(draw_index(store_count));
+    for (int step = 0; step < 6; ++step) {
+      switch (draw_index(3)) {
+        case 0:
+          damage_store(faulty_index);
+          break;
+        case 1:
+          run_with_outage(draw_down_indexes(), [this] { check_backup_and_repair(); });
+          break;
+        default:
+          record_batches();
+      }
+    }
+    replace_store(faulty_index);
+    check_read(locations, true);
+    EXPECT_TRUE(StoreSet::open_stores(locations, {})->scrub_stores());
+    check_backup_and_repair();
+  }
+  EXPECT_EQ(stall_count, 2);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, StoreSetModelTest, testing::Range(1, 9));

@@ -35,16 +35,17 @@ def build_unprivileged_command(*command: object) -> list[str]:
 
 
 @contextlib.contextmanager
-def start_pooler(cluster: Cluster) -> Iterator[str]:
-    """Yields the URL of a PgBouncer in front of node 0, which resets each session after use."""
+def start_pooler(cluster: Cluster, index: int = 0, settings: str = "") -> Iterator[str]:
+    """Yields the URL of a PgBouncer in front of a node, which resets each session after use."""
     installer = SOURCE_DIRECTORY / "scripts/install-packages.sh"
     run_program(installer, "postgres-pooler", "unpacked-postgres-pooler").check_returncode()
-    port, path = find_free_port(socket.SOCK_STREAM), cluster.directory / "pooler.ini"
+    port, path = find_free_port(socket.SOCK_STREAM), cluster.directory / f"pooler{index}.ini"
     path.write_text(
-        f"[databases]\ncurlew = host={cluster.get_data_directory(0)} port={cluster.ports[0]}"
-        f" user=postgres\n[pgbouncer]\nlisten_addr = 127.0.0.1\nlisten_port = {port}\n"
+        f"[databases]\ncurlew = host={cluster.get_data_directory(index)} user=postgres"
+        f" port={cluster.ports[index]}\n[pgbouncer]\n"
+        f"listen_addr = 127.0.0.1\nlisten_port = {port}\n"
         "unix_socket_dir =\nauth_type = any\npool_mode = transaction\n"
-        "server_reset_query_always = 1\n"
+        f"server_reset_query_always = 1\n{settings}"
     )
     url = f"postgresql://postgres@127.0.0.1:{port}/curlew"
     user_options = ["--user=nobody"] if os.geteuid() == 0 else []
@@ -63,6 +64,39 @@ def test_crash_behind_a_pooler_loses_no_batch(cluster: Cluster, tmp_path: Path) 
     cluster.resume_nodes()
     expected_batches = read_sqlite_batches(tmp_path / "curlew-results.db")
     assert set(cluster.query_as_superuser(0, SELECT_BATCHES)) == expected_batches
+
+
+@pytest.mark.parametrize("disk", ["old", "empty"])
+def test_store_that_loses_data_behind_a_pooler_is_filled_again(
+    cluster: Cluster, tmp_path: Path, disk: str
+) -> None:
+    """All sessions share one server connection, and a bench keeps its own across the restart."""
+    settings = "default_pool_size = 1\nserver_login_retry = 1\n"
+    with contextlib.ExitStack() as stack:
+        urls = [stack.enter_context(start_pooler(cluster, item, settings)) for item in NODE_INDEXES]
+        options = [f"--results={url}" for url in urls]
+        record_run(tmp_path, "earlier", *options)
+        old_disk = cluster.directory / f"pooled-{disk}"
+        cluster.copy_disk(0, old_disk)
+        recording = stack.enter_context(start_recording(tmp_path, "run", *options))
+        recording.submit_batches(20)
+        recording.wait_for_acknowledgements()
+        cluster.replace_disk(0, old_disk if disk == "old" else None)
+        cluster.resume_nodes()
+        wait_until(lambda: run_program(PSQL, urls[0], "-c", "").returncode == 0, "the pooler")
+        recording.submit_batches(20)
+        recording.wait_for_acknowledgements()
+        expected_batches = recording.get_acknowledgements()
+
+        def has_all_batches() -> bool:
+            with contextlib.suppress(subprocess.CalledProcessError):
+                return expected_batches <= set(cluster.query_as_superuser(0, SELECT_BATCHES))
+            return False
+
+        wait_until(has_all_batches, "the repair during the run")
+        recording.submit_batches(20)
+        assert recording.finish_run()["verdict"] == "passed"
+        run_bench(tmp_path, "results", "repair", *options)
 
 
 def test_nothing_is_acknowledged_without_the_synchronous_standby(
