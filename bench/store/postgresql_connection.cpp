@@ -7,7 +7,11 @@
 #include <algorithm>
 #include <array>
 #include <chrono>
+#include <map>
+#include <mutex>
 #include <optional>
+#include <set>
+#include <sstream>
 
 #include "common/text.h"
 #include "common/units.h"
@@ -127,11 +131,20 @@ std::string get_connection_option(PGconn& connection, std::string_view keyword) 
   return "";
 }
 
-Result<ConnectionHandle> open_handle(const std::string& url, const std::stop_token& stop_token) {
+using ConnectionOptions = std::map<std::string, std::string>;
+
+Result<ConnectionHandle> open_handle(const std::string& url, const std::stop_token& stop_token,
+                                     const ConnectionOptions& overrides = {}) {
   // The URL overrides the keywords before "dbname", and not those after it.
-  const std::array<const char*, 5> keywords{"connect_timeout", "application_name", "dbname",
-                                            "target_session_attrs", nullptr};
-  const std::array<const char*, 5> values{"3", "curlew-bench", url.c_str(), "primary", nullptr};
+  std::vector<const char*> keywords{"connect_timeout", "application_name", "dbname",
+                                    "target_session_attrs"};
+  std::vector<const char*> values{"3", "curlew-bench", url.c_str(), "primary"};
+  for (const auto& [keyword, value] : overrides) {
+    keywords.push_back(keyword.c_str());
+    values.push_back(value.c_str());
+  }
+  keywords.push_back(nullptr);
+  values.push_back(nullptr);
   ConnectionHandle handle(PQconnectStartParams(keywords.data(), values.data(), 1), PQfinish);
   if (!handle) {
     return make_failure("libpq cannot allocate a connection");
@@ -321,12 +334,66 @@ class PostgresqlConnection final : public SqlConnection {
   std::stop_token stop_token_;
 };
 
+/// Returns the options that select each host of the connection's URL.
+std::vector<ConnectionOptions> list_hosts(PGconn& connection) {
+  std::vector<ConnectionOptions> hosts;
+  for (const char* keyword : {"host", "hostaddr", "port"}) {
+    std::istringstream list(get_connection_option(connection, keyword));
+    std::size_t index = 0;
+    for (std::string value; std::getline(list, value, ','); ++index) {
+      hosts.resize(std::max(hosts.size(), index + 1));
+      // libpq ignores an empty value, and so would keep the whole list.
+      hosts[index][keyword] = value.empty() && keyword == std::string_view("port") ? "5432" : value;
+    }
+  }
+  return hosts;
+}
+
+/// libpq takes any host of a URL that answers, so each run would be in only one independent server.
+/// Replicas share the identifier of their system.
+Result<> refuse_independent_hosts(const std::string& url, std::vector<ConnectionOptions> hosts,
+                                  const std::stop_token& stop_token) {
+  std::set<std::string> system_ids;
+  for (ConnectionOptions& host : hosts) {
+    host.insert({{"connect_timeout", "1"}, {"target_session_attrs", "any"}});
+    if (auto handle = open_handle(url, stop_token, host)) {
+      PostgresqlConnection connection(std::move(*handle), StoreAccess::kRead, {}, stop_token);
+      if (const auto rows =
+              connection.run_query({"SELECT system_identifier FROM pg_control_system()"})) {
+        system_ids.insert(rows->at(0).at(0));
+      }
+    }
+  }
+  if (system_ids.size() > 1) {
+    return make_input_error(
+        "the hosts of this URL are independent servers, and no replicas; give each its own URL");
+  }
+  return {};
+}
+
+/// A silent host delays the comparison, so a process makes it only until it has passed once.
+Result<> check_hosts_once(const std::string& url, PGconn& connection,
+                          const std::stop_token& stop_token) {
+  static std::mutex mutex;
+  static std::set<std::string> checked_urls;
+  std::vector<ConnectionOptions> hosts = list_hosts(connection);
+  if (const std::scoped_lock lock(mutex); hosts.size() <= 1 || checked_urls.contains(url)) {
+    return {};
+  }
+  CURLEW_RETURN_IF_ERROR(refuse_independent_hosts(url, std::move(hosts), stop_token));
+  if (const std::scoped_lock lock(mutex); !stop_token.stop_requested()) {
+    checked_urls.insert(url);
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<std::unique_ptr<SqlConnection>> connect_to_postgresql(
     const std::string& url, StoreAccess access, std::vector<SqlStatement> rebuild_statements,
     const std::stop_token& stop_token) {
   CURLEW_ASSIGN_OR_RETURN(ConnectionHandle handle, open_handle(url, stop_token));
+  CURLEW_RETURN_IF_ERROR(check_hosts_once(url, *handle, stop_token));
   auto connection = std::make_unique<PostgresqlConnection>(
       std::move(handle), access, std::move(rebuild_statements), stop_token);
   // For a writer, the empty transaction only checks the server's settings.

@@ -36,7 +36,7 @@ Result<std::string> describe_url(const std::string& url) {
       values["port"].find_first_not_of("0123456789,") != std::string::npos) {
     return make_input_error(
         "--results: malformed URL or unknown parameter; expected "
-        "postgresql://USER:PASSWORD@HOST:PORT,HOST:PORT/DATABASE with a percent-encoded password");
+        "postgresql://USER:PASSWORD@HOST:PORT/DATABASE with a percent-encoded password");
   }
   return name;
 }

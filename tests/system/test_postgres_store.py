@@ -163,6 +163,19 @@ def test_url_with_several_hosts_skips_one_that_never_answers(
     assert "passed" in run_bench(tmp_path, "results", f"{option}&connect_timeout=2")
 
 
+def test_url_with_several_hosts_must_name_replicas(cluster: Cluster, tmp_path: Path) -> None:
+    record_run(tmp_path, "run", cluster.options[0])
+    option = cluster.options[1].replace("@", f"@127.0.0.1:{cluster.ports[0]},")
+    assert "independent servers" in run_bench(tmp_path, "results", option, exit_code=2)
+    delivery = ("results", "deliver", option.removeprefix("--results="))
+    assert "independent servers" in run_bench(tmp_path, *delivery, exit_code=2)
+
+    cluster.copy_disk(0, cluster.directory / "replica")
+    cluster.replace_disk(1, cluster.directory / "replica")
+    cluster.resume_nodes()
+    assert "passed" in run_bench(tmp_path, "results", option)
+
+
 def test_servers_require_tls_and_the_password_and_keep_their_settings(cluster: Cluster) -> None:
     for index in NODE_INDEXES:
         url = cluster.urls[index].replace("channel_binding=require", "channel_binding=prefer")
