@@ -1,5 +1,7 @@
 #include "bench/live/fleet.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 
 #include "bench/live/network_emulator.h"
@@ -25,6 +27,13 @@ void merge_relay_health(const Tally& relay_tally, Tally& tally) {
   for (const auto& [reason, count] : relay_tally.get_data().invalid_reasons) {
     tally.record_invalid_reason("relays: " + reason);
   }
+}
+
+bool is_file_system_full(const std::filesystem::path& directory) {
+  constexpr std::uintmax_t kMinFreeBytes = 64 << 10;
+  std::error_code error;
+  const std::filesystem::space_info space = std::filesystem::space(directory, error);
+  return !error && (geteuid() == 0 ? space.free : space.available) < kMinFreeBytes;
 }
 
 }  // namespace
@@ -129,6 +138,14 @@ void Fleet::start_task(std::unique_ptr<ScheduledTask> task) {
 }
 
 void Fleet::submit_batch() {
+  for (const std::filesystem::path& directory : {get_directory(), get_memory_directory()}) {
+    if (is_file_system_full(directory)) {
+      context_.update_tally([&](Tally& tally) {
+        tally.record_invalid_reason(fmt::format("{} was full, which is no fault of the scenario",
+                                                directory.parent_path().string()));
+      });
+    }
+  }
   if (relay_fleet_) {
     const Tally relay_tally =
         relay_fleet_->context_.update_tally(std::mem_fn(&Tally::take_observations));

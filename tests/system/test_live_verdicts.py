@@ -18,7 +18,8 @@ from live_bench import (
     wait_for_children,
     write_scenario,
 )
-from programs import pause_processes, wait_until
+from namespaces import requires_mount_namespace
+from programs import build_command, pause_processes, start_program, wait_until
 from recorded_runs import read_sqlite_batches, record_run
 
 # At any moment, some replies are on their way to each daemon.
@@ -141,6 +142,24 @@ def test_stalled_daemons_make_the_run_invalid(tmp_path: Path) -> None:
         score = read_score(bench, expected_exit_code=1)
     assert score["verdict"] == "invalid"
     assert any("timers were more than 1 s late" in reason for reason in score["invalid_reasons"])
+
+
+@requires_mount_namespace
+def test_full_temporary_directory_makes_the_run_invalid(tmp_path: Path) -> None:
+    (tmp_path / "disk").mkdir()
+    script = 'mount -t tmpfs -o size=32m none disk && TMPDIR=$PWD/disk exec "$@"'
+    command = build_command("curlew-bench", "live", write_scenario(tmp_path, 20), "--json")
+    with start_program(
+        *("/usr/bin/unshare", "--mount", "sh", "-c", script, "sh", *command),
+        cwd=tmp_path,
+        stdout=subprocess.PIPE,
+        stderr=subprocess.PIPE,
+    ) as bench:
+        wait_for_scored_period(bench, tmp_path)
+        with contextlib.suppress(OSError):
+            Path(f"/proc/{bench.pid}/cwd/disk/filler").write_bytes(bytes(32 << 20))
+        score = read_score(bench, expected_exit_code=1)
+    assert any("disk was full" in reason for reason in score["invalid_reasons"])
 
 
 def test_live_run_counts_alarms(tmp_path: Path) -> None:
