@@ -1,11 +1,13 @@
 """curlew-bench live with relays, PTP servers and hardware clocks."""
 
+import csv
 import json
 from pathlib import Path
 
 import pytest
 from live_bench import read_process_status, read_score, start_live_bench, wait_for_children
 from programs import run_program, wait_until
+from recorded_runs import run_bench
 
 HOST_COUNT = 12
 
@@ -102,6 +104,7 @@ def test_ptp_server_and_hardware_clock_complete_a_quorum_behind_a_cut(tmp_path: 
     assert score["coverage"] == score["availability"] == 1
     # The remote servers prove 200 us at best.
     assert score["bound_us"]["max"] < 200
+    assert score["bound_us"]["p99"] < 100
 
 
 def test_wrong_unlocked_and_silent_ptp_sources_give_no_wrong_answer(tmp_path: Path) -> None:
@@ -124,3 +127,6 @@ def test_wrong_unlocked_and_silent_ptp_sources_give_no_wrong_answer(tmp_path: Pa
     simulation = run_program("curlew-bench", "simulate", scenario, "--json", cwd=tmp_path)
     expected_availability = json.loads(simulation.stdout)["availability"]
     assert score["availability"] >= expected_availability - 0.002 > 1 - 1 / HOST_COUNT
+    table = run_bench(tmp_path, "results", "export", score["run_id"], "--content=hosts")
+    availabilities = [float(row["availability"]) for row in csv.DictReader(table.splitlines())]
+    assert availabilities[1:] == [1] * (HOST_COUNT - 1)
