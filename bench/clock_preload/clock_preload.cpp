@@ -6,11 +6,13 @@
 
 #include <dlfcn.h>
 #include <sys/socket.h>
+#include <unistd.h>
 
 #include <cstdio>
 #include <cstdlib>
 #include <cstring>
 #include <ctime>
+#include <memory>
 
 #include "bench/emulation/counter_table.h"
 
@@ -18,6 +20,7 @@ namespace curlew {
 namespace {
 
 constexpr std::int64_t kNanosecondsPerSecond = 1'000'000'000;
+constexpr const char* kBootIdPath = "/proc/sys/kernel/random/boot_id";
 
 struct Emulation {
   CounterTable table;
@@ -127,8 +130,19 @@ int recvmmsg(int descriptor, mmsghdr* messages, unsigned capacity, int flags, ti
   return count;
 }
 
+// The label avoids a conflict with the variadic and fortified declarations of open().
+int open_emulated_file(const char* path, int flags, mode_t mode) asm("open");
+int open_emulated_file(const char* path, int flags, mode_t mode) {
+  if (std::strcmp(path, curlew::kBootIdPath) != 0) {
+    return curlew::call_original<&open_emulated_file>("open", path, flags, mode);
+  }
+  const std::unique_ptr<FILE, int (*)(FILE*)> file(curlew::open_boot_id(), std::fclose);
+  return file ? dup(fileno(file.get())) : -1;
+}
+
+// Releases up to 0.6.0, with which benchmarks compare, read the boot ID through a stream.
 FILE* fopen64(const char* path, const char* mode) {
-  return std::strcmp(path, "/proc/sys/kernel/random/boot_id") == 0
+  return std::strcmp(path, curlew::kBootIdPath) == 0
              ? curlew::open_boot_id()
              : curlew::call_original<&fopen64>("fopen64", path, mode);
 }
