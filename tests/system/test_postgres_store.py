@@ -89,6 +89,7 @@ def test_store_that_loses_data_behind_a_pooler_is_filled_again(
         expected_batches = recording.get_acknowledgements()
 
         def has_all_batches() -> bool:
+            recording.submit_batches(1)  # A store's first commit starts its repair.
             with contextlib.suppress(subprocess.CalledProcessError):
                 return expected_batches <= set(cluster.query_as_superuser(0, SELECT_BATCHES))
             return False
