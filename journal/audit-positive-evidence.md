@@ -34,6 +34,8 @@ A second variant adds local faults: a host that keeps replaced servers, and syst
 
 Using the contradiction alarm to narrow the uncertainty between wide intervals changed no result, and was removed.
 
+Seeds 60630 and 70278 later passed a disproof in a block that ended with its predecessor, which the audit skipped as a repetition. That needs a counter that stands still, as the model's does. Such a block now counts.
+
 ## Results and costs
 
 | | 45846d31 | Now |
@@ -57,9 +59,7 @@ Both versions give identical reports for histories of the real 0.5.0 and 0.6.0 w
   So do seed 41371 with local faults and seed 61791 without, with steps of 20 ms. An oscillator that is 100 ppm off gives the same records.
 - **Damage of about one block's size** at the end of a boot counts as a torn append. In seed 50092 with local faults, it covered five short blocks with a step.
   A power loss during one append gives the same file.
-- **A disproof in the last block before damage** passed in seeds 60630 and 70278 with local faults. That block ends at the time of its predecessor, so the audit probably skips it as a repetition.
-  A real counter advances between two blocks. The cause is not confirmed.
 - **[Servers that a host left](bug-fleet-audit-passes-abandoned-servers.md)** stay in doubt if they are corrected while no host that polls them is up.
 - **A disproof that a power loss took,** if the declarations and the round trips are unchanged afterward: see [its two worlds](bug-audit-loses-unwritten-disproof.md). Doubting every power loss was not built.
   `restamp` has no second bound and no fleet, so it would refuse all earlier values of such a host.
-- **An expiry** deletes a witness's quiet blocks, so a freeze can count as a step again. It also deletes damaged blocks, and with them the doubt.
+- **An expiry** deletes damaged blocks, and with them the doubt. The time that they put in doubt has expired before them.

@@ -190,6 +190,7 @@ Json make_host_json(const AuditedHost& host) {
        {"system_clock", make_system_clock_json(host.system_clock)},
        {"untraceable",
         host.untraceable_period ? make_period_json(*host.untraceable_period) : Json()},
+       {"damaged", host.has_damaged_end},
        {"interruptions", make_events_json(host.interruptions)},
        {"violation_count", host.violation_count},
        {"refined_failed_periods", make_array(host.refined_failed_periods, make_failure_json)},
@@ -259,12 +260,14 @@ void write_audit_json(const AuditReport& report, const TextSink& write_text) {
 }
 
 void write_audit_json(const FleetReport& report, const TextSink& write_text) {
-  Json members = {{"tolerance_ns", report.tolerance.count()},
-                  {"period_stated", report.is_period_stated},
-                  {"host_count", report.hosts.size()},
-                  {"untraceable_host_count", report.untraceable_host_count},
-                  {"failed_system_clock_count", report.failed_system_clock_count},
-                  {"unexplained_period_count", report.count_unexplained_periods()}};
+  Json members = {
+      {"tolerance_ns", report.tolerance.count()},
+      {"period_stated", report.is_period_stated},
+      {"host_count", report.hosts.size()},
+      {"untraceable_host_count", report.untraceable_host_count},
+      {"damaged_host_count", std::ranges::count_if(report.hosts, &AuditedHost::has_damaged_end)},
+      {"failed_system_clock_count", report.failed_system_clock_count},
+      {"unexplained_period_count", report.count_unexplained_periods()}};
   members.update(make_totals_json(report.totals));
   JsonObjectWriter writer(members, write_text);
   writer.start_array("days");

@@ -28,8 +28,11 @@ std::optional<Duration> parse_refused_jump(const Alarm& alarm, std::string_view 
 }  // namespace
 
 ContradictionFinder::ContradictionFinder(std::vector<LegacyCheckpoint> checkpoints,
-                                         ExternalEvidence external_evidence)
-    : checkpoints_(std::move(checkpoints)), external_evidence_(std::move(external_evidence)) {
+                                         ExternalEvidence external_evidence,
+                                         std::vector<QuietPeriod> quiet_periods)
+    : checkpoints_(std::move(checkpoints)),
+      external_evidence_(std::move(external_evidence)),
+      tenure_tracker_(std::move(quiet_periods)) {
   for (const LegacyCheckpoint& checkpoint : checkpoints_) {
     for (const RecordedUse& use : checkpoint.declaration_uses) {
       declaration_tracker_.restore_use(use);

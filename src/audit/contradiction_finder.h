@@ -22,7 +22,8 @@ namespace curlew {
 class ContradictionFinder {
  public:
   explicit ContradictionFinder(std::vector<LegacyCheckpoint> checkpoints = {},
-                               ExternalEvidence external_evidence = {});
+                               ExternalEvidence external_evidence = {},
+                               std::vector<QuietPeriod> quiet_periods = {});
 
   /// Blocks are added in the order of the history, as EstimateLookahead passes them.
   void add_block(const HistoryBlock& block, const Segment& later_estimate);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <map>
+#include <ranges>
 
 #include "audit/clone_detector.h"
 #include "audit/machine_contradictions.h"
@@ -18,6 +19,27 @@ bool is_from_machine(const HistoryBlock& block, const std::string& machine_id) {
          equals_ignoring_case(block_machine_id, machine_id);
 }
 
+/// An archive has a file for each expiry, and a later one repeats or extends the earlier periods.
+std::vector<QuietPeriod> read_all_quiet_periods(const std::vector<HistoryFile>& files,
+                                                std::vector<std::string>& defects) {
+  std::map<std::pair<std::string, CounterTicks>, QuietPeriod> periods_by_start;
+  for (const HistoryFile& file : files | std::views::filter(&HistoryFile::is_thinned)) {
+    const Result<std::vector<QuietPeriod>> periods = read_quiet_periods(file.path);
+    if (!periods) {
+      defects.push_back(periods.error().message);
+      continue;
+    }
+    for (const QuietPeriod& period : *periods) {
+      QuietPeriod& longest = periods_by_start[{period.run_key.boot_id, period.counters.earliest}];
+      if (period.counters.latest > longest.counters.latest) {
+        longest = period;
+      }
+    }
+  }
+  const auto periods = std::views::values(periods_by_start);
+  return {periods.begin(), periods.end()};
+}
+
 }  // namespace
 
 Result<AuditReport> audit_host(std::span<const std::filesystem::path> state_directories,
@@ -29,7 +51,8 @@ Result<AuditReport> audit_host(std::span<const std::filesystem::path> state_dire
         settings.machine_id ? *settings.machine_id : find_newest_machine_id(files);
     std::vector<std::string> defects;
     const auto checkpoints = read_legacy_checkpoints(state_directories, defects);
-    Auditor auditor(settings, ContradictionFinder(checkpoints, external_evidence));
+    Auditor auditor(settings, ContradictionFinder(checkpoints, external_evidence,
+                                                  read_all_quiet_periods(files, defects)));
     MachineAliasScanner alias_scanner;
     CloneDetector clone_detector;
     bool has_own_block = false;

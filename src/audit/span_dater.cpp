@@ -49,7 +49,9 @@ BlockTransition SpanDater::find_transition(const HistoryBlock& block) const {
     return block.counter_identity.boot_id != run_key_->boot_id ? BlockTransition::kReboot
                                                                : BlockTransition::kCounterRestart;
   }
-  if (block.end_counter <= covered_counter_) {
+  // A block without spans can end with its predecessor, and still have a disproof.
+  if (block.end_counter < covered_counter_ ||
+      (block.end_counter == covered_counter_ && !block.spans.empty())) {
     return BlockTransition::kRepetition;
   }
   if (block.spans.empty() || block.spans.front().begin_counter == covered_counter_) {

@@ -38,7 +38,16 @@ bool has_own_quorum(const ServerTenure& tenure, std::optional<UnixTime> fresh_ti
 
 }  // namespace
 
+TenureTracker::TenureTracker(std::vector<QuietPeriod> quiet_periods)
+    : quiet_periods_(std::move(quiet_periods)) {
+  std::ranges::sort(quiet_periods_, {},
+                    [](const QuietPeriod& quiet) { return quiet.counters.earliest; });
+}
+
 void TenureTracker::start_block(const HistoryBlock& block) {
+  if (!quiet_periods_.empty() && !block.has_run_key(run_key_)) {
+    run_key_ = block.get_run_key();
+  }
   ++block_number_;
   is_freeze_detectable_ = block.is_freeze_detectable.value_or(false);
   update_tenure(block);
@@ -104,14 +113,18 @@ void TenureTracker::finish_block(const HistoryBlock& block, BlockTransition tran
 }
 
 void TenureTracker::add_fresh_segment(const Segment& previous, const Segment& segment) {
-  // The uncertainty of a longer interval would make the whole period useless.
-  constexpr double kMaxIntervalNs = 30e9;
   double& max_fresh_ns = tenures_.back().max_fresh_ns;
   max_fresh_ns =
       std::max(max_fresh_ns, static_cast<double>(segment.fresh_ticks) * get_ns_per_tick(segment));
   fresh_time_ = add_to_time(segment.target_time_ns, 0);
   const double elapsed_ns = get_elapsed_ns(previous, segment);
-  if (previous.span_ticks == 0 || elapsed_ns > kMaxIntervalNs) {
+  std::optional<double> hidden_step_ns;
+  if (previous.span_ticks != 0) {
+    hidden_step_ns = elapsed_ns <= kMaxQuorumIntervalNs
+                         ? measure_time_change(previous, segment, elapsed_ns).get_max_size_ns()
+                         : add_expired_blocks(previous, segment);
+  }
+  if (!hidden_step_ns) {
     is_stable_ = false;
     return;
   }
@@ -121,9 +134,41 @@ void TenureTracker::add_fresh_segment(const Segment& previous, const Segment& se
   }
   StablePeriod& stable = periods.back();
   stable.period.end = add_to_time(segment.target_time_ns, 0);
-  const TimeChange change = measure_time_change(previous, segment, elapsed_ns);
-  stable.max_hidden_step_ns =
-      std::max(stable.max_hidden_step_ns, std::abs(change.size_ns) + change.uncertainty_ns);
+  stable.max_hidden_step_ns = std::max(stable.max_hidden_step_ns, *hidden_step_ns);
+}
+
+std::optional<double> TenureTracker::add_expired_blocks(const Segment& previous,
+                                                        const Segment& segment) {
+  std::vector<PolledPath>& paths = tenures_.back().paths;
+  CounterTicks covered_counter = previous.start_counter;
+  std::vector<const QuietPeriod*> chain;
+  for (const QuietPeriod& quiet : quiet_periods_) {
+    if (covered_counter >= segment.start_counter || quiet.counters.earliest > covered_counter) {
+      break;
+    }
+    if (quiet.counters.latest > covered_counter && quiet.run_key == run_key_) {
+      covered_counter = chain.emplace_back(&quiet)->counters.latest;
+    }
+  }
+  if (covered_counter < segment.start_counter || chain.empty()) {
+    return std::nullopt;
+  }
+  double hidden_step_ns = 0;
+  for (const QuietPeriod* quiet : chain) {
+    hidden_step_ns = std::max(hidden_step_ns, quiet->max_hidden_step_ns);
+    for (std::size_t index = 0; index < paths.size(); ++index) {
+      if (const std::optional<Duration> round_trip = quiet->round_trips.size() == paths.size()
+                                                         ? quiet->round_trips[index]
+                                                         : std::nullopt) {
+        paths[index].round_trip = std::max(paths[index].round_trip, *round_trip);
+      } else {
+        paths[index].rejected_periods.add_period(
+            {add_to_time(std::max(quiet->begin_time_ns, previous.target_time_ns), 0),
+             add_to_time(std::min(quiet->end_time_ns, segment.target_time_ns), 0)});
+      }
+    }
+  }
+  return hidden_step_ns;
 }
 
 void TenureTracker::end_stable_period(UnixTime doubt_begin) {

@@ -6,6 +6,7 @@
 
 #include "audit/fleet_evidence.h"
 #include "estimator/bound/fault_model.h"
+#include "history/quiet_period.h"
 #include "history/time_step.h"
 
 namespace curlew {
@@ -14,6 +15,9 @@ namespace curlew {
 /// did not step.
 class TenureTracker {
  public:
+  /// `quiet_periods` stand for expired blocks. They may overlap, and have any order.
+  explicit TenureTracker(std::vector<QuietPeriod> quiet_periods = {});
+
   /// Call before the other functions for the records of `block`.
   void start_block(const HistoryBlock& block);
   /// Call after them. `period` is that of the block, and `dater` has visited it.
@@ -53,7 +57,15 @@ class TenureTracker {
   };
 
   void update_tenure(const HistoryBlock& block);
+  /// Adds the verdicts and round trips of the expired blocks between two fresh segments, and
+  /// returns the largest step that they may have missed. Returns std::nullopt unless quiet periods
+  /// cover all of them.
+  std::optional<double> add_expired_blocks(const Segment& previous, const Segment& segment);
 
+  /// By their first counter values.
+  std::vector<QuietPeriod> quiet_periods_;
+  /// Of the current block, if there are quiet periods.
+  CounterRunKey run_key_;
   std::vector<ServerTenure> tenures_{{.period = kNoPeriod}};
   /// Whether the servers of the current block are the paths of the last tenure.
   bool has_paths_ = false;

@@ -46,9 +46,12 @@ Result<> HistoryWriter::append_blocks(ByteView blocks, std::chrono::steady_clock
     limit_backlog();
   }
   if (needs_expiry_) {
-    const Result<> expiry = expire_history_files(file_, max_byte_count_ - get_max_file_size());
-    needs_expiry_ = !expiry;
-    return result ? expiry : result;
+    const Result<bool> is_finished =
+        expire_history_files(file_, max_byte_count_ - get_max_file_size());
+    needs_expiry_ = !is_finished.value_or(false);
+    if (result && !is_finished) {
+      return tl::unexpected(is_finished.error());
+    }
   }
   return result;
 }

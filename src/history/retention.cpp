@@ -9,10 +9,45 @@
 
 #include "history/evidence_filter.h"
 #include "history/history_reader.h"
+#include "history/quiet_period.h"
 #include "platform/file_descriptor.h"
 
 namespace curlew {
 namespace {
+
+/// Limits the time for which one call keeps its thread from other writes, such as the
+/// calibration's.
+constexpr std::uint64_t kMaxExpiredSize = std::uint64_t{16} << 20;
+
+std::filesystem::path get_quiet_path(std::filesystem::path evidence_path) {
+  return evidence_path.replace_extension(kQuietFileExtension);
+}
+
+/// Syncs `file`, which is at `temporary_path`, and renames it.
+Result<> commit_file(const FileDescriptor& file, const std::filesystem::path& temporary_path,
+                     const std::filesystem::path& path) {
+  CURLEW_RETURN_IF_ERROR(sync_descriptor(file, temporary_path));
+  if (std::rename(temporary_path.c_str(), path.c_str()) != 0) {
+    return make_errno_failure("cannot replace {}", path.string());
+  }
+  return {};
+}
+
+/// Returns those of the newest thinned file among `files`. Without them, the audit only fails more.
+std::vector<QuietPeriod> read_earlier_quiet_periods(std::span<const HistoryFile> files) {
+  const auto thinned = std::ranges::find_if(files.rbegin(), files.rend(), &HistoryFile::is_thinned);
+  return thinned == files.rend()
+             ? std::vector<QuietPeriod>{}
+             : read_quiet_periods(thinned->path).value_or(std::vector<QuietPeriod>{});
+}
+
+Result<> write_quiet_periods(std::span<const QuietPeriod> periods,
+                             const std::filesystem::path& path) {
+  const std::filesystem::path temporary_path = path.parent_path() / ".quiet.new";
+  CURLEW_ASSIGN_OR_RETURN(const FileDescriptor file, recreate_file(temporary_path));
+  CURLEW_RETURN_IF_ERROR(write_all(file, encode_quiet_periods(periods), temporary_path));
+  return commit_file(file, temporary_path, path);
+}
 
 /// Replaces `files`, which are of one series and in order, by one thinned file. Keeps those that
 /// cannot be read.
@@ -25,7 +60,9 @@ Result<> thin_files(std::span<const HistoryFile> files) {
   EvidenceFilter filter([&](ByteView bytes) {
     result = result.and_then([&] { return write_all(output, bytes, temporary_path); });
   });
-  const HistoryDefects defects = merge_history_files(files, [&filter](const StoredBlock& stored) {
+  QuietPeriodFinder quiet_finder(read_earlier_quiet_periods(files));
+  const HistoryDefects defects = merge_history_files(files, [&](const StoredBlock& stored) {
+    quiet_finder.add_block(stored.block);
     filter.add_block(stored.block, stored.bytes);
   });
   filter.flush_references();
@@ -33,14 +70,18 @@ Result<> thin_files(std::span<const HistoryFile> files) {
   if (std::ranges::any_of(defects.unreadable_files, &HistoryFile::is_thinned)) {
     return make_failure("cannot thin the history: {}", fmt::join(defects.messages, "; "));
   }
-  CURLEW_RETURN_IF_ERROR(sync_descriptor(output, temporary_path));
   const std::filesystem::path path =
       directory / HistoryFile{files.back().series, files.back().number, true}.format_name();
-  if (std::rename(temporary_path.c_str(), path.c_str()) != 0) {
-    return make_errno_failure("cannot replace {}", path.string());
+  if (!quiet_finder.get_periods().empty()) {
+    CURLEW_RETURN_IF_ERROR(write_quiet_periods(quiet_finder.get_periods(), get_quiet_path(path)));
   }
+  CURLEW_RETURN_IF_ERROR(commit_file(output, temporary_path, path));
   CURLEW_RETURN_IF_ERROR(sync_directory(directory));
   for (const HistoryFile& file : files) {
+    // A failed attempt can have left one with the number of a complete file.
+    if (std::error_code error; file.number != files.back().number) {
+      std::filesystem::remove(get_quiet_path(file.path), error);
+    }
     if (std::error_code error; file.path != path && !defects.unreadable_files.contains(&file) &&
                                !std::filesystem::remove(file.path, error) && error) {
       return make_failure("cannot delete {}: {}", file.path.string(), error.message());
@@ -79,7 +120,7 @@ void sort_files_by_age(std::vector<HistoryFile>& files) {
 
 }  // namespace
 
-Result<> expire_history_files(const HistoryFile& open_file, std::uint64_t max_byte_count) {
+Result<bool> expire_history_files(const HistoryFile& open_file, std::uint64_t max_byte_count) {
   CURLEW_ASSIGN_OR_RETURN(std::vector<HistoryFile> files,
                           list_history_files(open_file.path.parent_path()));
   std::erase_if(files, [&](const HistoryFile& file) { return file.path == open_file.path; });
@@ -93,9 +134,11 @@ Result<> expire_history_files(const HistoryFile& open_file, std::uint64_t max_by
   if (complete_size > max_complete_size) {
     sort_files_by_age(files);
   }
+  const std::uint64_t target_size =
+      std::max(max_complete_size, complete_size - std::min(complete_size, kMaxExpiredSize));
   std::map<std::string, std::vector<HistoryFile>> inputs_by_series;
   for (const HistoryFile& file : files) {
-    if (file.is_thinned || complete_size > max_complete_size) {
+    if (file.is_thinned || complete_size > target_size) {
       inputs_by_series[file.series].push_back(file);
       complete_size -= file.is_thinned ? 0 : file.size;
     }
@@ -105,7 +148,7 @@ Result<> expire_history_files(const HistoryFile& open_file, std::uint64_t max_by
       CURLEW_RETURN_IF_ERROR(thin_files(inputs));
     }
   }
-  return {};
+  return complete_size <= max_complete_size;
 }
 
 }  // namespace curlew

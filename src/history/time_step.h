@@ -63,6 +63,7 @@ struct TimeChange {
   double uncertainty_ns = 0;
 
   [[nodiscard]] bool is_step() const { return std::abs(size_ns) > uncertainty_ns; }
+  [[nodiscard]] double get_max_size_ns() const { return std::abs(size_ns) + uncertainty_ns; }
 };
 
 /// `has_alarm` is whether the host reported a contradiction between the two segments, which shows

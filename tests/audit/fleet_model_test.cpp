@@ -134,6 +134,20 @@ TEST_P(FleetModelTest, NoWrongAnswerWithARecordedFaultIsProvedAndMostRightOnesAr
   EXPECT_LT(counts.failed_right_count, counts.right_count / 2);
 }
 
+TEST(FleetModelRegressionTest, DisproofInAnEmptyBlockBeforeDamageCounts) {
+  AnswerCounts counts;
+  check_fleet(60630, /*has_local_faults=*/true, counts);
+  check_fleet(70278, /*has_local_faults=*/true, counts);
+  EXPECT_THAT(counts.false_passes, testing::IsEmpty());
+}
+
+TEST(FleetModelOpenBugTest, PassesDamageOfTheSizeOfOneAppend) {
+  AnswerCounts counts;
+  check_fleet(50092, /*has_local_faults=*/true, counts);
+  EXPECT_OPEN_BUG(counts.false_passes.size(), testing::Eq(0), testing::Eq(1),
+                  "journal/audit-positive-evidence.md");
+}
+
 TEST(FleetModelOpenBugTest, PassesAStepBelowTheResolution) {
   AnswerCounts counts;
   check_fleet(41371, /*has_local_faults=*/true, counts);

@@ -22,6 +22,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     }
   });
   std::ignore = curlew::decode_legacy_checkpoint(bytes);
+  std::ignore = curlew::decode_quiet_periods(bytes);
   if (const auto report = auditor.finish_report()) {
     const double share = report->host.durations.get_share_within_tolerance();
     curlew::require_invariant(share >= 0 && share <= 1);

@@ -177,6 +177,23 @@ TEST_F(HistoryFilesTest, RotationKeepsTheNewestBlocksWithinTheSizeLimit) {
   EXPECT_TRUE(std::filesystem::exists(foreign_path));
 }
 
+TEST_F(HistoryFilesTest, EachAppendExpiresALimitedSize) {
+  constexpr std::uint64_t kFileSize = 8 << 20;
+  std::filesystem::create_directory(history_directory);
+  for (std::uint64_t number = 1; number <= 6; ++number) {
+    const std::string name = HistoryFile{.number = number}.format_name();
+    std::filesystem::resize_file(
+        state_directory.write_file("history/" + name, view_as_text(encode_quiet_block(number))),
+        kFileSize);
+  }
+  HistoryWriter writer(history_directory, 1 << 20);
+  std::uint64_t index = 7;
+  for (const int expected_count : {4, 2, 0}) {
+    ASSERT_TRUE(writer.append_blocks(encode_quiet_block(index++)));
+    EXPECT_EQ(std::ranges::count(list_files(), kFileSize, &HistoryFile::size), expected_count);
+  }
+}
+
 TEST_F(HistoryFilesTest, EvidenceIsKeptBeyondTheSizeLimit) {
   HistoryWriter writer(history_directory, 32 * encode_block(1).size());
   std::vector<std::uint64_t> expected_ids(100);

@@ -235,3 +235,8 @@ def test_report_with_a_damaged_history_does_not_say_passed(tmp_path: Path) -> No
     assert result.returncode == 3
     assert result.stdout.startswith("Not passed: 2 hosts stayed within")
     assert "Damaged history: on 1 of 2 hosts" in result.stdout
+    report = json.loads(
+        run_program("curlewctl", "audit", "--json", *options, intact, damaged).stdout
+    )
+    assert [host["damaged"] for host in report["hosts"]] == [False, True]
+    assert report["damaged_host_count"] == 1

@@ -5,7 +5,6 @@ from typing import Any
 
 import pytest
 from history_files import SECOND_NS, Block, format_period
-from open_bug import expect_open_bug
 from test_fleet_period import make_blocks, run_audit, write_files
 
 STEP_NS = 20_000_000
@@ -92,15 +91,3 @@ def test_hosts_share_no_evidence_through_a_device_path(tmp_path: Path) -> None:
     stopped = make_blocks(0, 50, liar_count=0, **device)
     contradicted = find_contradicted(tmp_path, make_step(STEP_NS, 0, **device), disproof, stopped)
     assert contradicted == [True, True, False]
-
-
-def test_freeze_stays_excused_after_the_witness_records_expire(tmp_path: Path) -> None:
-    """An expiry keeps the first 40 s of a quiet run, and its last block."""
-    witness = make_step(0, 0)
-    contradicted = find_contradicted(tmp_path, make_step(0, STEP_NS), witness[:5] + witness[-1:])
-    expect_open_bug(
-        contradicted,
-        is_correct=contradicted == [False, False],
-        has_symptom=contradicted == [True, True],
-        journal_file="bug-expiry-changes-grade-of-other-host.md",
-    )
