@@ -5,6 +5,8 @@
 - **Cause.** The daemon locked a replaced directory again, but loaded only once.
 - **Fix.** While no load has found a calibration, the first save into a replacement loads it first. If this machine saved it before this daemon's first save, the host resumes from it.
   A backup of the daemon's own save is older than its state, and is overwritten.
-- **Limits.** A daemon that was restarted in the mount point has loaded a calibration, and keeps it. Answers before the mount do not respect the disk's ceiling, and their history stays under the mount.
+- **Second fix.** A model tester found that the first late mount leaves a calibration in the mount point, so that the second one overwrote the disk's. The daemon now loads every replacement,
+  and resumes from it if it has more saves or a later ceiling than what was loaded.
+- **Limits.** Answers before the mount do not respect the disk's ceiling, and their history stays under the mount.
   [The unit](unit-state-directory.md) prevents all of that by requiring the mount.
-- **Tests.** `test_calibration_in_a_late_state_directory_is_loaded_and_not_replaced` and `test_daemon_does_not_resume_from_a_backup_of_its_own_save`.
+- **Tests.** `test_calibration_in_a_late_state_directory_is_loaded_and_not_replaced`, `test_late_state_directory_is_loaded_although_its_mount_point_has_a_calibration` and `test_daemon_does_not_resume_from_a_backup_of_its_own_save`.

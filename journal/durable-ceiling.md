@@ -18,13 +18,12 @@ answering at the durable ceiling keeps the order. It was an option, because each
 **Cost.** A dead daemon, or a failed, stalled or read-only disk, ends the answers within 20 to 30 s. So does a full disk that copies on write, or that has neither a `ceiling` file nor a backup to rename.
 A first start on such a disk gives no answers. `durable_ceiling = false` restores the earlier behavior, and `check-config` warns of a state directory that cannot be written.
 After a reboot, servers that are behind make the host wait 41 s where it waited under 30 s.
-A slot from before the rate is learned can raise `calibration_rejected` at the next start, although its ceiling counts.
 
-**Open.** An inherited segment is never extended after a save. If a restart restores no bound, as in a boot whose disk has always been full, an outage ends the answers within 30 s
-(the expected failure `RestartOfABootWithAFullDiskKeepsTheHoldover`).
+At first, an inherited segment was never extended after a save. If a restart restored no bound, as in a boot whose disk has always been full, an outage ended the answers within 30 s.
+Each save now commits a copy of that segment with a longer span. The copy stays within the wide interval, which a deadline or a leap second has ended too (`RestartOfABootWithAFullDiskKeepsTheHoldover`).
 
-A model tester found that, [a stale slot](bug-stale-slot-hides-calibration.md), and [an outage at the upgrade](bug-upgrade-on-full-disk-ends-answers.md).
+Model testers found that, [a stale slot](bug-stale-slot-hides-calibration.md), [an outage at the upgrade](bug-upgrade-on-full-disk-ends-answers.md), and [what the slots lacked](ceiling-slots.md).
 
 **Rejected.** Writing the slot at each save doubles the synchronous writes, and gains nothing while the calibration can be written.
 
-**Tests.** `tests/host/ceiling_test.cpp`, and `tests/system/test_daemon_storage.py` with both values.
+**Tests.** `tests/host/ceiling_test.cpp`, `tests/host/ceiling_slot_test.cpp`, and `tests/system/test_daemon_storage.py` with both values.

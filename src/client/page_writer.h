@@ -129,6 +129,18 @@ class BasicPageWriter {
     return get_newest_segment();
   }
 
+  /// Lets the newest segment answer up to a later ceiling, if it still answers and only a ceiling
+  /// has ended it. No answer changes, so the commit needs no lead.
+  const Segment& extend_segment(std::int64_t ceiling_ns) {
+    const Segment& previous = get_newest_segment();
+    if (const Segment extended = build_extended_segment(previous, ceiling_ns);
+        extended != previous && read_ticks_() - previous.start_counter < previous.span_ticks) {
+      prepare_successor(extended);
+      commit_successor();
+    }
+    return get_newest_segment();
+  }
+
   /// Stops answering, and allows the next publication to go below the times already served. Call it
   /// only with the operator's consent.
   const Segment& forget_served_time() {

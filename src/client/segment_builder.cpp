@@ -53,6 +53,10 @@ std::uint64_t to_fixed_point(double value) {
   return static_cast<std::int64_t>(value * kFixedPointOne);
 }
 
+double get_curvature(const Segment& segment) {
+  return static_cast<double>(segment.curvature) / (kFixedPointOne * kFixedPointOne);
+}
+
 float round_up_to_float(double value) { return static_cast<float>(value * (1 + 0x1p-23)); }
 
 bool is_valid(const Publication& input) {
@@ -348,6 +352,29 @@ Segment build_shortened_segment(Segment segment, std::uint64_t end_counter) {
   extension.span_ticks = std::min(extension.span_ticks, max_ticks);
   segment.flags |= extension.encode_flags();
   segment.span_ticks = std::min(segment.span_ticks, max_ticks);
+  segment.checksum = compute_segment_checksum(segment);
+  return segment;
+}
+
+std::uint64_t find_span_until(const Segment& segment, std::int64_t time_ns) {
+  const Parabola latest{static_cast<double>(segment.latest_slope) / kFixedPointOne,
+                        get_curvature(segment)};
+  return find_ticks_until(std::clamp(time_ns, -kMaxTimeNs, kMaxTimeNs), segment.latest_ns, latest);
+}
+
+Segment build_extended_segment(Segment segment, std::int64_t ceiling_ns) {
+  const std::int64_t free_width_ns = 2 * kMaxBoundNs - (segment.latest_ns - segment.earliest_ns);
+  if (segment.span_ticks == 0 || free_width_ns <= 0) {
+    return segment;
+  }
+  const Parabola width{
+      static_cast<double>(segment.latest_slope - segment.earliest_slope) / kFixedPointOne,
+      2 * get_curvature(segment)};
+  // A deadline, a leap second and an undecided month end also end the wide interval.
+  segment.span_ticks =
+      std::max(segment.span_ticks,
+               std::min({find_span_until(segment, ceiling_ns), width.find_ticks(free_width_ns),
+                         WideExtension::decode_flags(segment.flags).span_ticks}));
   segment.checksum = compute_segment_checksum(segment);
   return segment;
 }

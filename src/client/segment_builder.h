@@ -37,6 +37,12 @@ struct SegmentStart {
 /// start.
 [[nodiscard]] Segment build_shortened_segment(Segment segment, std::uint64_t end_counter);
 
+/// Returns the ticks from the start of `segment` until its latest time reaches `time_ns`.
+[[nodiscard]] std::uint64_t find_span_until(const Segment& segment, std::int64_t time_ns);
+
+/// Returns `segment` with the span that it would have had under `ceiling_ns`, if that is longer.
+[[nodiscard]] Segment build_extended_segment(Segment segment, std::int64_t ceiling_ns);
+
 /// Returns the value of Segment::checksum, which covers the other fields.
 [[nodiscard]] std::uint32_t compute_segment_checksum(const Segment& segment);
 

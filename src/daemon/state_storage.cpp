@@ -15,6 +15,14 @@ bool is_earlier_save(const Calibration& calibration, const Calibration& referenc
           calibration.saved_counter < reference.saved_counter);
 }
 
+/// Fails if a disk fault may hide the newest ceiling.
+Result<> check_complete_load(const LoadedCalibrations& loaded) {
+  return std::ranges::any_of(loaded.read_error_numbers, is_disk_fault)
+             ? make_failure(
+                   "{}", loaded.generations.empty() ? loaded.errors.front() : loaded.errors.back())
+             : Result<>{};
+}
+
 }  // namespace
 
 StateStorage::StateStorage(std::filesystem::path directory, std::unique_ptr<FileSystem> file_system,
@@ -67,44 +75,46 @@ Result<> StateStorage::prepare_directory() {
     return {};
   }
   // It never becomes false again, because the host may be waiting for this load.
-  if (std::ranges::any_of(kCalibrationFileNames, [this](const char* name) {
-        std::error_code error;
-        return std::filesystem::exists(directory_ / name, error) || error;
-      })) {
+  const auto may_exist = [this](const char* name) {
+    std::error_code error;
+    return std::filesystem::exists(directory_ / name, error) || error;
+  };
+  if (std::ranges::any_of(kCalibrationFileNames, may_exist) || may_exist(kCeilingFileName)) {
     has_calibration_file_ = true;
   }
   loaded_ = store_.load_calibrations();
-  if (loaded_.generations.empty() && is_disk_fault(loaded_.read_error_number)) {
-    return make_failure("{}", loaded_.errors.front());
-  }
-  if (loaded_.generations.empty()) {
-    empty_lock_count_ = lock_.get_lock_count();
-  }
+  CURLEW_RETURN_IF_ERROR(check_complete_load(loaded_));
+  std::ignore = record_load(loaded_);
+  loaded_lock_count_ = lock_.get_lock_count();
   has_loaded_ = true;
   completions_.post_completion([this] { finish_late_load(); });
   return {};
 }
 
-Result<bool> StateStorage::load_replaced_directory(ByteView encoded_calibration) {
-  if (!first_save_) {
-    first_save_ = decode_calibration(encoded_calibration).value_or(Calibration{});
-  }
-  if (!empty_lock_count_) {
+bool StateStorage::record_load(const LoadedCalibrations& loaded) {
+  if (loaded.generations.empty()) {
     return false;
   }
-  CURLEW_RETURN_IF_ERROR(lock_.acquire_lock());
-  if (empty_lock_count_ == lock_.get_lock_count()) {
+  const Calibration& newest = loaded.generations.front();
+  const bool is_new =
+      newest.sequence > max_loaded_sequence_ || newest.ceiling > max_loaded_ceiling_;
+  max_loaded_sequence_ = std::max(max_loaded_sequence_, newest.sequence);
+  max_loaded_ceiling_ = std::max(max_loaded_ceiling_, newest.ceiling);
+  return is_new;
+}
+
+Result<bool> StateStorage::load_replaced_directory() {
+  CURLEW_RETURN_IF_ERROR(prepare_directory());
+  if (loaded_lock_count_ == lock_.get_lock_count()) {
     return false;
   }
   LoadedCalibrations loaded = store_.load_calibrations();
-  if (loaded.generations.empty() && is_disk_fault(loaded.read_error_number)) {
-    return make_failure("{}", loaded.errors.front());
-  }
-  if (loaded.generations.empty() || !is_earlier_save(loaded.generations.front(), *first_save_)) {
-    empty_lock_count_ = lock_.get_lock_count();
+  CURLEW_RETURN_IF_ERROR(check_complete_load(loaded));
+  loaded_lock_count_ = lock_.get_lock_count();
+  if (loaded.generations.empty() || !is_earlier_save(loaded.generations.front(), *first_save_) ||
+      !record_load(loaded)) {
     return false;
   }
-  empty_lock_count_.reset();
   completions_.post_completion([this, loaded = std::move(loaded)] { handle_replacement_(loaded); });
   return true;
 }
@@ -121,19 +131,21 @@ void StateStorage::start_save(ByteView encoded_calibration, bool needs_ceiling,
   const auto post_result = [this, handle_result](const SaveResult& result) {
     completions_.post_completion([handle_result, result] { handle_result(result); });
   };
+  // A late load frees the bytes of the save that it cancels.
+  if (!first_save_) {
+    first_save_ = decode_calibration(encoded_calibration).value_or(Calibration{});
+  }
   const bool precedes_load = handle_late_load_ != nullptr;
   const Result<> posted = worker_.post_task([=, this] {
-    const Result<bool> is_cancelled = load_replaced_directory(encoded_calibration);
+    const Result<bool> is_cancelled = load_replaced_directory();
     if (!is_cancelled) {
       post_result({Result<>{tl::unexpected(is_cancelled.error())}});
     }
     if (is_cancelled.value_or(true)) {
       return;
     }
-    const Result<> prepared = prepare_directory();
-    if (!prepared || !precedes_load || !has_calibration_file_) {
-      post_result(prepared ? store_.save_with_ceiling(encoded_calibration, needs_ceiling)
-                           : SaveResult{prepared});
+    if (!precedes_load || !has_calibration_file_) {
+      post_result(store_.save_with_ceiling(encoded_calibration, needs_ceiling));
     }
   });
   if (!posted) {

@@ -32,7 +32,7 @@ class StateStorage {
   /// fault, returns an error and no generation, and no save precedes the load. If that load finds
   /// a file, the pending save is cancelled without a result, and a completion calls
   /// `handle_late_load`. So does a save that finds an earlier daemon's calibration in a replaced
-  /// directory, if none has been loaded.
+  /// directory, if that has more saves or a later ceiling than the loaded one.
   [[nodiscard]] LoadedCalibrations load_calibrations(SteadyTime deadline,
                                                      LateLoadHandler handle_late_load);
 
@@ -55,8 +55,11 @@ class StateStorage {
   /// Runs on the worker. Locks the directory, and loads it unless that has been done.
   [[nodiscard]] Result<> prepare_directory();
   void finish_late_load();
-  /// Runs on the worker before each save. Returns whether a late load cancels that save.
-  [[nodiscard]] Result<bool> load_replaced_directory(ByteView encoded_calibration);
+  /// Returns whether `loaded` has a higher sequence number or ceiling than each earlier load.
+  [[nodiscard]] bool record_load(const LoadedCalibrations& loaded);
+  /// Runs on the worker before each save, and includes prepare_directory(). Returns whether the
+  /// load of a replaced directory cancels that save.
+  [[nodiscard]] Result<bool> load_replaced_directory();
 
   std::filesystem::path directory_;
   DirectoryLock& lock_;
@@ -70,9 +73,11 @@ class StateStorage {
   /// Set while the host runs without the result of the load.
   LateLoadHandler handle_late_load_;
   LateLoadHandler handle_replacement_;
-  /// The lock count of the last load, while no load has found a calibration. Belongs to the worker.
-  std::optional<std::uint64_t> empty_lock_count_;
-  /// Distinguishes this daemon's saves from earlier ones. Belongs to the worker.
+  /// Of the loads so far. They belong to the worker.
+  std::uint64_t loaded_lock_count_ = 0;
+  std::uint64_t max_loaded_sequence_ = 0;
+  UnixTime max_loaded_ceiling_;
+  /// Distinguishes this daemon's saves from earlier ones. Constant once a save is posted.
   std::optional<Calibration> first_save_;
   Worker worker_{Worker::ThreadLifetime::kUntilDestruction};
 };

@@ -123,6 +123,13 @@ struct Calibration {
   /// Of the file that was read. The encoder always writes kCalibrationVersion.
   std::uint32_t format_version = kCalibrationVersion;
 
+  // Only CeilingFile sets the rest, and no file stores it.
+
+  /// Whether `estimator_state` is from an earlier save, whose counter values and bound are invalid.
+  bool has_outdated_state = false;
+  /// The declarations that were suspect or disproved at this save, if `servers` is older.
+  std::vector<SavedServer> distrusted_servers;
+
   bool operator==(const Calibration&) const = default;
 };
 

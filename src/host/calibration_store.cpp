@@ -12,10 +12,11 @@ constexpr const char* kPreviousName = kCalibrationFileNames[1];
 constexpr const char* kTemporaryName = "calibration.new";
 
 /// Returns whether `name` holds an intact calibration.
-bool load_generation(FileSystem& file_system, const char* name, LoadedCalibrations& loaded) {
+bool load_generation(FileSystem& file_system, const char* name, CeilingFile& ceiling_file,
+                     LoadedCalibrations& loaded) {
   const Result<std::optional<Bytes>> bytes = file_system.read_file(name, kMaxCalibrationSize);
   if (!bytes) {
-    loaded.read_error_number = errno;
+    loaded.read_error_numbers.push_back(errno);
   } else if (!*bytes) {
     return false;
   }
@@ -25,6 +26,9 @@ bool load_generation(FileSystem& file_system, const char* name, LoadedCalibratio
     loaded.errors.push_back(fmt::format("{}: {}", name, calibration.error().message));
     return false;
   }
+  if (loaded.generations.empty()) {
+    ceiling_file.record_calibration(**bytes);
+  }
   loaded.generations.push_back(std::move(*calibration));
   return true;
 }
@@ -33,10 +37,14 @@ bool load_generation(FileSystem& file_system, const char* name, LoadedCalibratio
 
 LoadedCalibrations CalibrationStore::load_calibrations() {
   LoadedCalibrations loaded;
-  has_valid_current_file_ = load_generation(file_system_, kCurrentName, loaded);
-  load_generation(file_system_, kPreviousName, loaded);
+  ceiling_file_.record_calibration({});
+  has_valid_current_file_ = load_generation(file_system_, kCurrentName, ceiling_file_, loaded);
+  load_generation(file_system_, kPreviousName, ceiling_file_, loaded);
+  if (!loaded.generations.empty()) {
+    loaded.read_error_numbers.clear();
+  }
   if (const Result<> result = ceiling_file_.load_slots(loaded.generations); !result) {
-    loaded.read_error_number = errno;
+    loaded.read_error_numbers.push_back(errno);
     loaded.errors.push_back(result.error().message);
   }
   return loaded;
@@ -66,6 +74,7 @@ Result<> CalibrationStore::save_calibration(ByteView encoded_calibration) {
   }
   CURLEW_RETURN_IF_ERROR(file_system_.rename_file(kTemporaryName, kCurrentName));
   has_valid_current_file_ = true;
+  ceiling_file_.record_calibration(encoded_calibration);
   return file_system_.sync_directory();
 }
 

@@ -18,8 +18,9 @@ struct LoadedCalibrations {
   std::vector<Calibration> generations;
   /// "FILE: cause" for each file that exists but is unreadable or corrupt.
   std::vector<std::string> errors;
-  /// The `errno` of the last read that failed, or 0.
-  int read_error_number = 0;
+  /// The `errno` of each failed read that may hide a much later ceiling: of the file `ceiling`, and
+  /// of the calibrations if none is intact.
+  std::vector<int> read_error_numbers;
   /// Whether a file exists whose read has not ended. Another host must replace this one after it.
   bool has_unread_calibration = false;
   /// Whether `errors` describes a load that has not ended, and no file has been rejected.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <string>
 #include <vector>
 
@@ -9,13 +10,19 @@
 
 namespace curlew {
 
+inline constexpr const char* kCeilingFileName = "ceiling";
+
 /// Keeps the ceiling durable while no calibration can be written, as on a full disk or without a
-/// free descriptor. It has two preallocated slots, each for a calibration without servers or an
-/// estimator's state. Not thread-safe.
+/// free descriptor. It has two preallocated slots, each for all that a calibration
+/// says against an answer: its ceiling, its leap state and its distrust. Not thread-safe.
 class CeilingFile {
  public:
   /// `file_system` must outlive this object.
   explicit CeilingFile(FileSystem& file_system) : file_system_(file_system) {}
+
+  /// Call with each calibration that becomes the newest one in the directory, also before
+  /// load_slots(). It is empty if there is none.
+  void record_calibration(ByteView encoded_calibration);
 
   /// If a slot is newer than all of `generations`, inserts it at their front, with what the newest
   /// of them adds to it. Fails if the file exists and cannot be read.
@@ -34,6 +41,7 @@ class CeilingFile {
   FileSystem& file_system_;
   /// The other slot has the latest durable ceiling, if any does.
   std::size_t next_slot_index_ = 0;
+  std::uint32_t base_checksum_ = 0;
   bool may_have_slots_ = false;
 };
 

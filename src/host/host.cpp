@@ -25,6 +25,9 @@ std::optional<BoundAssumptions> read_settings_record(ByteView bytes) {
 /// The record and the calibration may each be the newer one, so both apply.
 std::vector<SavedServer> get_known_servers(const HostSettings& settings, const ResumePlan& plan) {
   std::vector<SavedServer> servers = get_saved_servers(plan);
+  if (plan.calibration != nullptr) {
+    std::ranges::copy(plan.calibration->distrusted_servers, std::back_inserter(servers));
+  }
   std::ranges::move(read_distrust_record(settings).servers, std::back_inserter(servers));
   return servers;
 }

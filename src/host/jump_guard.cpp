@@ -11,8 +11,6 @@ namespace {
 /// A reboot is evidence of downtime of unknown length. This covers a repair, and is far below the
 /// typical errors of a server's date: a year, or a GPS week rollover.
 constexpr Duration kMaxUnverifiedDowntime = std::chrono::days{90};
-/// The drift of a counter that is 500 ppm slow is no jump, however long the host was cut off.
-constexpr std::int64_t kMaxDriftDivisor = 2000;
 /// The most by which two right answers for one instant differ.
 constexpr Duration kMaxAnswerDifference{2 * kMaxBoundNs};
 /// A page without a daemon stops answering within this time.
@@ -29,12 +27,24 @@ UnixTime advance_time(UnixTime time, Duration duration) {
   return time + std::min(std::max(duration, Duration::zero()), kMaxTime - time);
 }
 
-UnixTime extrapolate_with_drift(const TimeAnchor& anchor, CounterTime now) {
-  const Duration elapsed = now - anchor.counter;
-  return advance_time(anchor.time, elapsed + elapsed / kMaxDriftDivisor);
+}  // namespace
+
+Duration JumpGuard::get_max_drift(Duration elapsed) const {
+  const double error = 1e-9 * max_counter_error_.ppb;
+  return round_to_duration(to_nanoseconds(elapsed) * error / (1 - error));
 }
 
-}  // namespace
+UnixTime JumpGuard::extrapolate_with_drift(const TimeAnchor& anchor, CounterTime now) const {
+  const Duration elapsed = now - anchor.counter;
+  return advance_time(anchor.time, elapsed + get_max_drift(elapsed));
+}
+
+UnixTime JumpGuard::find_lost_page_time(const TimeAnchor& anchor, CounterTime now) const {
+  // The drift of a long downtime would make honest servers wait, so it counts only at first.
+  const Duration elapsed = now - anchor.counter;
+  const Duration drift = get_max_drift(std::min(elapsed, 2 * kMaxUnattendedHoldover - elapsed));
+  return advance_time(anchor.time, elapsed + drift + kMaxAnswerDifference);
+}
 
 void JumpGuard::restore_state(const ResumePlan& plan, UnixTime page_time, CounterTime now) {
   const Calibration& calibration = *plan.calibration;
@@ -45,7 +55,7 @@ void JumpGuard::restore_state(const ResumePlan& plan, UnixTime page_time, Counte
   const std::optional<TimeAnchor> last_answer =
       calibration.format_version > 3 ? calibration.anchor : std::nullopt;
   if (plan.is_same_counter_run) {
-    anchor_ = last_answer;
+    anchor_ = saved_anchor_ = durable_anchor_ = last_answer;
   }
   record_past_time(ceiling_ - kCeilingLead, now);
 
@@ -56,11 +66,7 @@ void JumpGuard::restore_state(const ResumePlan& plan, UnixTime page_time, Counte
     inherited_ceiling_ = calibration.inherited_ceiling;
   } else if (anchor_) {
     // The counter shows how far the lost page can have run, which spares the wait for the ceiling.
-    // The drift of a long downtime would make honest servers wait, so it counts only at first.
-    const Duration elapsed = now - anchor_->counter;
-    const Duration drift =
-        std::min(elapsed, 2 * kMaxUnattendedHoldover - elapsed) / kMaxDriftDivisor;
-    inherited_ceiling_ = advance_time(anchor_->time, elapsed + drift + kMaxAnswerDifference);
+    inherited_ceiling_ = find_lost_page_time(*anchor_, now);
   } else {
     inherited_ceiling_ = ceiling_;
   }
@@ -71,7 +77,7 @@ void JumpGuard::save_state(Calibration& calibration, CounterTime now) {
   saved_ceiling_ = std::max(
       ceiling_,
       anchor_ ? advance_time(anchor_->time, now - anchor_->counter + kCeilingLead) : UnixTime{});
-  calibration.anchor = anchor_;
+  calibration.anchor = saved_anchor_ = anchor_;
   calibration.ceiling = saved_ceiling_;
   calibration.inherited_ceiling = unextended_ceiling_.value_or(inherited_ceiling_);
   calibration.has_accurate_system_clock = has_accurate_system_clock_;
@@ -87,7 +93,7 @@ void JumpGuard::record_answer(const TimeAnchor& answer) {
     const Duration elapsed = answer.counter - clock->counter;
     has_accurate_system_clock_ =
         std::chrono::abs(answer.time - advance_time(clock->time, elapsed)) <=
-        kSystemClockTolerance + std::chrono::abs(elapsed) / kMaxDriftDivisor;
+        kSystemClockTolerance + get_max_drift(std::chrono::abs(elapsed));
   }
   disputed_jump_ = std::min(disputed_jump_ + measure_jump(answer.time, answer.counter),
                             settings_.max_forward_jump);
@@ -99,6 +105,20 @@ void JumpGuard::record_answer(const TimeAnchor& answer) {
   // From here on, the page keeps time monotonic.
   inherited_ceiling_ = {};
   unextended_ceiling_.reset();
+}
+
+void JumpGuard::require_saved_anchor(const TimeAnchor& answer) {
+  const auto is_covered = [&](const std::optional<TimeAnchor>& anchor) {
+    return !anchor || answer.time <= find_lost_page_time(*anchor, answer.counter);
+  };
+  if (!settings_.requires_durable_ceiling || is_covered(durable_anchor_)) {
+    return;
+  }
+  durable_ceiling_ = std::min(durable_ceiling_, answer.time);
+  if (!is_covered(saved_anchor_)) {
+    record_answer(answer);
+    needs_save_ = true;
+  }
 }
 
 void JumpGuard::raise_ceiling(UnixTime time) {

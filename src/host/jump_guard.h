@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <span>
 #include <utility>
@@ -21,6 +22,10 @@ class JumpGuard {
  public:
   explicit JumpGuard(const GuardSettings& settings = {}) : settings_(settings) {}
 
+  /// The drift of a counter with this frequency error is no jump, however long the host was cut
+  /// off.
+  void set_max_counter_error(Rate error) { max_counter_error_ = std::max(error, kMinCounterError); }
+
   /// `plan` must have a calibration. `page_time` is the latest time that the page has served.
   void restore_state(const ResumePlan& plan, UnixTime page_time, CounterTime now);
 
@@ -30,13 +35,29 @@ class JumpGuard {
   /// Returns true once after each answer that the last saved ceiling does not fit.
   [[nodiscard]] bool take_save_request() { return std::exchange(needs_save_, false); }
 
-  /// Records that a calibration with `ceiling` is durable.
-  void record_durable_ceiling(UnixTime ceiling) { durable_ceiling_ = ceiling; }
+  /// Records that the last save, which has `ceiling`, is durable.
+  void record_durable_ceiling(UnixTime ceiling) {
+    durable_ceiling_ = ceiling;
+    durable_anchor_ = saved_anchor_;
+  }
+
+  /// A file of this boot may be only in the page cache, after a failed or interrupted sync. Until
+  /// the next save, its ceiling counts only up to `page_end`, which an earlier daemon has
+  /// permitted.
+  void limit_durable_ceiling(UnixTime page_end) {
+    if (settings_.requires_durable_ceiling) {
+      saved_ceiling_ = durable_ceiling_ = std::min(durable_ceiling_, page_end);
+    }
+  }
 
   /// Returns the time that no answer may reach, if the settings require a durable ceiling.
   [[nodiscard]] std::optional<UnixTime> get_answer_ceiling() const {
     return settings_.requires_durable_ceiling ? std::optional{durable_ceiling_} : std::nullopt;
   }
+
+  /// Call before `answer` is served. A start without the page continues the saved anchor, so a time
+  /// ahead of that lowers the answer ceiling until the next save.
+  void require_saved_anchor(const TimeAnchor& answer);
 
   /// Moves the ceiling ahead of `time`, and requests a save if the last one does not fit.
   void raise_ceiling(UnixTime time);
@@ -103,6 +124,13 @@ class JumpGuard {
   [[nodiscard]] std::optional<Duration> find_ceiling_wait(UnixTime time) const;
 
  private:
+  static constexpr Rate kMinCounterError{500'000};
+
+  [[nodiscard]] Duration get_max_drift(Duration elapsed) const;
+  /// Returns the latest time that a page can serve at `now` if its last saved answer is `anchor`.
+  [[nodiscard]] UnixTime find_lost_page_time(const TimeAnchor& anchor, CounterTime now) const;
+  [[nodiscard]] UnixTime extrapolate_with_drift(const TimeAnchor& anchor, CounterTime now) const;
+
   /// Returns the latest time that needs no jump, unless the host has never had a time.
   [[nodiscard]] std::optional<UnixTime> find_permitted_time(CounterTime now) const;
 
@@ -110,8 +138,12 @@ class JumpGuard {
   [[nodiscard]] Duration measure_jump(UnixTime time, CounterTime now) const;
 
   GuardSettings settings_;
+  Rate max_counter_error_ = kMinCounterError;
   /// The last answer on this counter.
   std::optional<TimeAnchor> anchor_;
+  /// Of the last save that started, and of the last durable one.
+  std::optional<TimeAnchor> saved_anchor_;
+  std::optional<TimeAnchor> durable_anchor_;
   /// Whether the counter has had a discontinuity since that answer.
   bool has_counter_gap_ = false;
   UnixTime durable_ceiling_;

@@ -115,8 +115,7 @@ std::optional<Duration> LeapTracker::add_exchange(const Exchange& exchange, int 
   } else if (!first_undated_counter_) {
     first_undated_counter_ = exchange.counter_send;
   }
-  return state_.offset +
-         (exchange.server_receive >= state_.leap_time ? state_.direction : 0) * kSecond;
+  return to_continuous(exchange.server_receive) - exchange.server_receive;
 }
 
 bool LeapTracker::update_state(const Estimate& estimate, CounterTime now) {
@@ -245,6 +244,10 @@ UnixTime LeapTracker::to_utc(UnixTime time) const {
   const std::optional<UnixTime> leap_start = get_leap_start();
   return time - state_.offset -
          (leap_start && time >= *leap_start ? state_.direction : 0) * kSecond;
+}
+
+UnixTime LeapTracker::to_continuous(UnixTime utc) const {
+  return utc + state_.offset + (utc >= state_.leap_time ? state_.direction : 0) * kSecond;
 }
 
 std::optional<UnixTime> LeapTracker::get_leap_start() const {

@@ -75,6 +75,9 @@ class LeapTracker {
   /// An inserted second maps to the second before it.
   [[nodiscard]] UnixTime to_utc(UnixTime time) const;
 
+  /// The midnight of an inserted second maps to the end of that second.
+  [[nodiscard]] UnixTime to_continuous(UnixTime utc) const;
+
   /// Returns the continuous time at which the pending leap second starts.
   [[nodiscard]] std::optional<UnixTime> get_leap_start() const;
 

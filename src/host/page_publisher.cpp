@@ -79,6 +79,11 @@ void PagePublisher::shorten_segment(CounterTicks end_counter) {
   report_new_segment();
 }
 
+void PagePublisher::extend_segment(UnixTime ceiling) {
+  page_writer_.extend_segment(ceiling.time_since_epoch().count());
+  report_new_segment();
+}
+
 void PagePublisher::end_counter_run(CounterTicks max_counter) {
   page_writer_.end_counter_run(max_counter);
   report_new_segment();

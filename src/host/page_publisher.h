@@ -31,6 +31,7 @@ class PagePublisher {
   void end_estimate(std::int64_t served_time_ns = -kMaxTimeNs);
   void end_estimate_since(CounterTicks begin_counter);
   void shorten_segment(CounterTicks end_counter);
+  void extend_segment(UnixTime ceiling);
   void end_counter_run(CounterTicks max_counter);
   void forget_served_time();
 

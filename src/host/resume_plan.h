@@ -24,6 +24,11 @@ struct ResumePlan {
   /// varies between starts, so this is the saved one whenever the saved state applies.
   std::uint64_t ticks_per_second = 0;
 
+  /// Requires a calibration. Whether the counter values of its estimator state are still valid.
+  [[nodiscard]] bool has_current_state() const {
+    return is_same_counter_run && !calibration->has_outdated_state;
+  }
+
   /// Requires a calibration.
   [[nodiscard]] StateEpochs get_saved_epochs() const {
     return calibration->epochs.value_or(StateEpochs{});

@@ -28,7 +28,7 @@ bool restore_estimator(Estimator& estimator, const ResumePlan& plan,
                        const StateIndexes& state_indexes, CounterTime now) {
   const Calibration& calibration = *plan.calibration;
   ByteReader reader(calibration.estimator_state);
-  RestoreContext context{.is_same_boot = plan.is_same_counter_run,
+  RestoreContext context{.is_same_boot = plan.has_current_state(),
                          .now = now,
                          .saved_server_indexes = state_indexes,
                          .format_version = calibration.format_version};
@@ -68,7 +68,7 @@ Timekeeper::Timekeeper(const HostSettings& settings, const ResumePlan& plan, Vot
   }
   const Interval<UnixTime> page_period =
       get_served_period(publisher_.get_segment(), leap_tracker_.get_state().offset);
-  if (!has_restored_estimator_ || !plan.is_same_counter_run) {
+  if (!has_restored_estimator_ || !plan.has_current_state()) {
     leap_tracker_.forget_month_end();
   } else if (plan.get_saved_epochs().bound != epochs_.bound ||
              is_saved_bound_superseded(plan.calibration->saved_counter)) {
@@ -111,7 +111,9 @@ bool Timekeeper::is_saved_bound_superseded(CounterTime saved_counter) {
   const Segment* interruption = publisher_.find_newest_segment([this](const Segment& segment) {
     const std::optional<UnixTime> leap_start = leap_tracker_.get_leap_start();
     return !answers_at_start(segment) && !has_wide_interval(segment) &&
-           !(leap_start && std::chrono::abs(get_start_time(segment) - *leap_start) <= kWaitMargin);
+           !(leap_start &&
+             std::chrono::abs(get_served_period(segment, leap_tracker_.get_state().offset).low -
+                              *leap_start) <= kWaitMargin);
   });
   if (interruption != nullptr &&
       scale_.to_counter_time(interruption->start_counter) > saved_counter) {

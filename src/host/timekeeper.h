@@ -210,6 +210,7 @@ class Timekeeper {
   void schedule_update_before_expiry(Duration max_interval);
   void check_contradictions(const EstimatorDiagnostics& diagnostics);
   void restore_unattended_page();
+  [[nodiscard]] UnixTime find_latest_segment_end() const;
   void restore_guards(const HostSettings& settings, const ResumePlan& plan);
   void record_segment(const Segment& segment);
   [[nodiscard]] bool apply_guards(UnixTime time);
@@ -220,7 +221,6 @@ class Timekeeper {
   [[nodiscard]] static bool can_answer_after(const Estimate& estimate, Duration delay);
   [[nodiscard]] bool is_inherited_segment_better(const Estimate& estimate) const;
   void end_inherited_segment_at_ceiling();
-  void end_inherited_segment_before(UnixTime end_time);
   void check_unattended_page(const Bound& bound);
   [[nodiscard]] bool ignores_leap_second(const Segment& segment) const;
   [[nodiscard]] std::optional<RelayState> find_relay_state(const Estimate& estimate);
@@ -230,7 +230,13 @@ class Timekeeper {
 
   /// Returns the latest time that the page may have served when `segment` started.
   [[nodiscard]] UnixTime get_start_time(const Segment& segment) const {
-    return UnixTime{Duration{segment.start_time_ns} + leap_tracker_.get_state().offset};
+    return leap_tracker_.to_continuous(UnixTime{Duration{segment.start_time_ns}});
+  }
+
+  /// Returns the UTC of the last answer of `segment`.
+  [[nodiscard]] static UnixTime get_end_time(const Segment& segment) {
+    return UnixTime{Duration{
+        find_successor_start(segment, segment.start_counter + segment.span_ticks).min_time_ns}};
   }
 
   [[nodiscard]] bool is_at_answer_ceiling(UnixTime time) const {

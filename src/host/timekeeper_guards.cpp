@@ -1,6 +1,7 @@
 // The members of Timekeeper that limit jumps of served time.
 
 #include <algorithm>
+#include <tuple>
 
 #include "common/duration_text.h"
 #include "host/timekeeper.h"
@@ -25,8 +26,21 @@ void Timekeeper::restore_unattended_page() {
   }
 }
 
+/// Returns the latest time at which a segment since the last consent was set to end.
+UnixTime Timekeeper::find_latest_segment_end() const {
+  UnixTime latest_end;
+  std::ignore = publisher_.find_newest_segment([&](const Segment& segment) {
+    if (segment.span_ticks != 0) {
+      latest_end = std::max(latest_end, leap_tracker_.to_continuous(get_end_time(segment)));
+    }
+    return segment.start_time_ns <= 0;
+  });
+  return latest_end;
+}
+
 void Timekeeper::restore_guards(const HostSettings& settings, const ResumePlan& plan) {
   jump_guard_ = JumpGuard(settings.guards);
+  jump_guard_.set_max_counter_error(settings.envelope.max_nominal_error);
   const UnixTime page_time = get_start_time(publisher_.get_segment());
   restore_unattended_page();
   if (plan.calibration != nullptr) {
@@ -35,6 +49,9 @@ void Timekeeper::restore_guards(const HostSettings& settings, const ResumePlan& 
     page_plan.is_same_counter_run &=
         !publisher_.is_page_new() || publisher_.get_segment().start_time_ns <= 0;
     jump_guard_.restore_state(page_plan, page_time, now_);
+    if (plan.is_same_boot) {
+      jump_guard_.limit_durable_ceiling(find_latest_segment_end());
+    }
     if (settings.guards.may_have_moved_page && plan.is_same_boot && publisher_.is_page_new()) {
       jump_guard_.wait_for_moved_page(*plan.calibration);
     }
@@ -56,7 +73,7 @@ void Timekeeper::restore_guards(const HostSettings& settings, const ResumePlan& 
     jump_guard_.refuse_all_times();
   } else if (!plan.is_same_boot && settings.system_time) {
     read_system_time_ = settings.read_system_time;
-    jump_guard_.extend_ceiling(*settings.system_time + leap_tracker_.get_state().offset);
+    jump_guard_.extend_ceiling(leap_tracker_.to_continuous(*settings.system_time));
   }
   jump_guard_.record_past_time(page_time, now_);
   // Within a boot, the system clock has run all the time.
@@ -64,9 +81,8 @@ void Timekeeper::restore_guards(const HostSettings& settings, const ResumePlan& 
     jump_guard_.permit_unverified_downtime();
   }
   if (settings.system_time) {
-    jump_guard_.permit_time(*settings.system_time, now_);
-    jump_guard_.record_system_clock(
-        {now_, *settings.system_time + leap_tracker_.get_state().offset});
+    jump_guard_.permit_time(leap_tracker_.to_continuous(*settings.system_time), now_);
+    jump_guard_.record_system_clock({now_, leap_tracker_.to_continuous(*settings.system_time)});
   }
 }
 
@@ -77,6 +93,14 @@ void Timekeeper::record_durable_ceiling(UnixTime ceiling) {
     schedule_update({});
   }
   jump_guard_.record_durable_ceiling(ceiling);
+  if (jump_guard_.get_answer_ceiling() && is_serving_inherited_segment()) {
+    publisher_.extend_segment(leap_tracker_.to_utc(ceiling));
+    if (const Segment& segment = publisher_.get_segment();
+        unattended_page_ && unattended_page_->segment.start_counter == segment.start_counter &&
+        unattended_page_->segment.span_ticks < segment.span_ticks) {
+      unattended_page_->segment = segment;
+    }
+  }
 }
 
 void Timekeeper::record_segment(const Segment& segment) {
@@ -99,8 +123,7 @@ void Timekeeper::check_unattended_page(const Bound& bound) {
     return;
   }
   const Segment& segment = unattended_page_->segment;
-  const std::int64_t end_time_ns =
-      find_successor_start(segment, segment.start_counter + segment.span_ticks).min_time_ns;
+  const std::int64_t end_time_ns = get_end_time(segment).time_since_epoch().count();
   const UnixTime page_time{Duration{extrapolate_estimate(segment, now_ticks_)}};
   const UnixTime earliest = leap_tracker_.to_utc(bound.earliest);
   const UnixTime latest = leap_tracker_.to_utc(bound.latest);
@@ -150,7 +173,7 @@ bool Timekeeper::apply_guards(UnixTime time) {
   }
   alarms_.clear_alarm(AlarmKind::kForwardJump);
   if (jump_guard_.has_provisional_ceiling() && read_system_time_) {
-    jump_guard_.limit_provisional_ceiling(read_system_time_() + leap_tracker_.get_state().offset);
+    jump_guard_.limit_provisional_ceiling(leap_tracker_.to_continuous(read_system_time_()));
   }
   if (const std::optional<Duration> wait = jump_guard_.find_ceiling_wait(time)) {
     withhold_time(ServiceLimit::kBehindServedTime);

@@ -95,21 +95,13 @@ void Timekeeper::end_inherited_segment_at_ceiling() {
     return;
   }
   const Segment& segment = publisher_.get_segment();
-  const UnixTime end_time{Duration{
-      find_successor_start(segment, segment.start_counter + segment.span_ticks).min_time_ns}};
-  if (const UnixTime page_ceiling = leap_tracker_.to_utc(ceiling); end_time > page_ceiling) {
-    end_inherited_segment_before(page_ceiling);
+  const UnixTime page_ceiling = leap_tracker_.to_utc(ceiling);
+  if (get_end_time(segment) <= page_ceiling) {
+    return;
   }
-}
-
-/// The page, not a timer, holds that end, so that it also applies after a crash.
-void Timekeeper::end_inherited_segment_before(UnixTime end_time) {
-  // Covers the counter's frequency error since the start of the segment.
-  constexpr Duration kRateMargin = std::chrono::milliseconds{100};
-  const Segment& segment = publisher_.get_segment();
-  const Duration span =
-      std::max(end_time - get_start_time(segment) - kRateMargin, Duration::zero());
-  if (const CounterTicks end_counter = segment.start_counter + scale_.to_ticks(span);
+  // The page, not a timer, holds that end, so that it also applies after a crash.
+  if (const CounterTicks end_counter =
+          segment.start_counter + find_span_until(segment, page_ceiling.time_since_epoch().count());
       is_counter_before(now_ticks_, end_counter)) {
     publisher_.shorten_segment(end_counter);
   } else {
@@ -133,6 +125,9 @@ void Timekeeper::publish_estimate(const Estimate& estimate) {
   published_estimate_ = estimate;
   has_inherited_segment_ = false;
   withdrawal_deadline_.reset();
+  if (can_answer_after(estimate, {})) {
+    jump_guard_.require_saved_anchor({now_, estimate.time});
+  }
   if (!is_redundant) {
     report_undeclared_bound();
     publisher_.publish_estimate(estimate, leap_tracker_.get_state(),

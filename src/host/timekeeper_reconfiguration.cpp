@@ -33,6 +33,7 @@ void Timekeeper::reconfigure(const HostSettings& settings, const VoteTable& vote
                              const StateIndexes& state_indexes) {
   check_contradictions(estimator_->get_diagnostics(now_));
   votes_ = votes;
+  jump_guard_.set_max_counter_error(settings.envelope.max_nominal_error);
   if (EstimatorSettings estimator_settings = make_estimator_settings(settings);
       estimator_->reconfigure(estimator_settings, state_indexes)) {
     declaration_monitor_.reconfigure(std::move(estimator_settings), state_indexes);
@@ -86,8 +87,13 @@ void Timekeeper::apply_correction(const HostSettings& settings, bool is_envelope
   if (!has_bound()) {
     discard_bound();
   }
+  const bool had_leap_second = leap_tracker_.get_state().direction != 0;
   leap_tracker_.revoke_decision(has_bound() ? estimator_->update_estimate(now_) : std::nullopt,
                                 quorum_agreement, now_);
+  // If that second has passed, every server's time steps on the continuous scale.
+  if (had_leap_second && !has_bound()) {
+    estimator_->handle_time_scale_step();
+  }
 }
 
 void Timekeeper::start_withdrawal() {

@@ -182,5 +182,22 @@ TEST_F(JumpInvariantTest, VirtualMachineFollowsStepsOfAllServersUntilTheOperator
   EXPECT_LT(run_until_answer(), 1s);
 }
 
+TEST_F(JumpInvariantTest, DriftWithinTheEnvelopeIsNoForwardJump) {
+  reboot_machine(1min);
+  disk.restore_image({});
+  counter_rate_ppb = -1'900'000;
+  settings.envelope.max_nominal_error = {2'000'000};
+  settings.guards.max_forward_jump = 20ms;
+  synchronize_host();
+  set_reachability(false);
+  run_for(30min);
+  set_reachability(true);
+  EXPECT_LT(run_until_answer(), 1min);
+  EXPECT_FALSE(was_alarm_raised(AlarmKind::kForwardJump));
+  expected_error.reset();
+  set_server_errors(6, 100ms);
+  expect_limit(ServiceLimit::kForwardJump);
+}
+
 }  // namespace
 }  // namespace curlew

@@ -158,6 +158,15 @@ TEST_F(LeapSecondTest, CorrectionKeepsADecisionThatRepliesHaveConfirmed) {
   EXPECT_EQ(unanswered_probe_count, 0);
 }
 
+TEST_F(LeapSecondTest, CorrectionOfAllExchangesAfterALeapSecondGivesANewBoundAtOnce) {
+  start_before_midnight(1);
+  run_for(3min + 30s);
+  settings.is_relay = true;
+  host->reconfigure(settings, read_counter());
+  run_for(3s);
+  EXPECT_TRUE(read_clock().has_time());
+}
+
 TEST_F(LeapSecondTest, CorrectionRevokesADecisionThatOnlyItsAnnouncersHaveConfirmed) {
   settings.tolerated_liars = 1;
   servers[0].modify_reading = servers[1].modify_reading = announce_insertion;

@@ -167,5 +167,14 @@ TEST_F(LeapSecondTest, StartInASecondThatServersRepeatAfterMidnightGivesNoWrongA
   }
 }
 
+TEST_F(LeapSecondTest, InsertedSecondIsNoForwardJump) {
+  settings.guards.max_forward_jump = 10ms;
+  start_before_midnight(1);
+  run_for(3min + 5s);
+  kill_host();
+  start_host();
+  expect_undisturbed_service(45, 55);
+}
+
 }  // namespace
 }  // namespace curlew

@@ -16,12 +16,19 @@ from curlew_daemon import Host, clear_fault, start_local_servers
 from namespaces import requires_mount_namespace, wrap_in_mounts
 from open_bug import expect_open_bug
 from programs import build_command, run_program, start_program, wait_until
+from scripted_server import ScriptedServer, get_addresses, start_scripted_servers
 
 
 @pytest.fixture(scope="module")
 def addresses() -> Iterator[list[str]]:
     with start_local_servers(3) as addresses:
         yield addresses
+
+
+@pytest.fixture
+def scripted_servers() -> Iterator[list[ScriptedServer]]:
+    with start_scripted_servers(3) as servers:
+        yield servers
 
 
 def get_saved_sequence(host: Host) -> int:
@@ -195,54 +202,61 @@ def test_first_start_on_an_unusable_disk_answers_after_the_repair(
 
 
 class TracedSaves:
-    """Restarts a daemon, and traces the calls on its state directory from SIGTERM on."""
+    """Restarts a daemon, and traces the calls of its first save on its state directory."""
 
-    def __init__(self, directory: Path, addresses: list[str], setting: str) -> None:
+    def __init__(self, directory: Path, servers: list[ScriptedServer], setting: str) -> None:
         settings = f'history.enabled = false\nlog_level = "warn"\n{setting}'
-        self.host = Host(directory, addresses, settings)
+        self.host = Host(directory, get_addresses(servers), settings)
+        self.servers = servers
         self.durable_sequence = 0
-        self.exit_code = 0
+        self.exit_code: int | None = None
         self.has_durable_ceiling = not setting
-        self.is_slot_newest = False
+
+    def set_silence(self, is_silent: bool) -> None:
+        for server in self.servers:
+            server.is_silent = is_silent
 
     def trace_save(self, *strace_options: str) -> list[str]:
-        """Checks what the daemon loads, and returns the names of its save's system calls."""
+        """Checks what the daemon loads, and returns the names of its saves' system calls."""
         names = ("", "calibration", "calibration.new", "calibration.old", "ceiling")
         paths = [f"--trace-path={self.host.state_directory / name}" for name in names]
-        # Without a page, the first answer shows that this process has something to save.
+        # Without a page, the daemon saves nothing until its servers reply.
         (self.host.runtime_directory / "clock").unlink(missing_ok=True)
+        self.set_silence(True)
         with self.host.start_daemon() as daemon:
-            loaded = self.host.wait_for_status(process_id=daemon.pid, state="serving")[
-                "loaded_calibration"
-            ]
-            # A slot of `ceiling` has no estimator's state, and these daemons learn no rate.
-            is_slot_loaded = self.is_slot_newest and not loaded
-            assert is_slot_loaded or (loaded["sequence"] if loaded else 0) >= self.durable_sequence
+            loaded = self.host.wait_for_status(process_id=daemon.pid)["loaded_calibration"]
+            assert (loaded["sequence"] if loaded else 0) >= self.durable_sequence
+            tracer = shutil.which("strace") or "strace"
             with start_program(
-                shutil.which("strace") or "strace",
-                "-f",
-                "-p",
-                daemon.pid,
-                *paths,
-                *strace_options,
-                stderr=subprocess.PIPE,
+                tracer, "-f", "-p", daemon.pid, *paths, *strace_options, stderr=subprocess.PIPE
             ) as strace:
                 assert strace.stderr is not None
                 first_line = strace.stderr.readline()
                 if "not permitted" in first_line or "ptrace_scope" in first_line:
                     pytest.skip("this user may not attach to a process")
-                daemon.terminate()
-                self.exit_code = daemon.wait(60)
+                self.set_silence(False)
+                self.stop_after_first_save(daemon)
                 trace = strace.stderr.read()
-        # A slot shows in the sequence number that the next save continues.
-        assert not is_slot_loaded or get_saved_sequence(self.host) > self.durable_sequence + 1
-        has_failed = self.host.query_json("status")["failed_save_count"] > 0
-        self.is_slot_newest = self.has_durable_ceiling and has_failed
         self.durable_sequence = max(self.durable_sequence, get_saved_sequence(self.host))
         # The polling thread, whose ID is the process ID, must make none of the calls.
         calls = re.findall(rf"^\[pid +(?!{daemon.pid}\])(\d+)\] (\w+)\(", trace, re.M)
         # After the save, another thread releases the directory's lock.
         return [name for thread_id, name in calls if thread_id == calls[0][0]]
+
+    def stop_after_first_save(self, daemon: subprocess.Popen[str]) -> None:
+        """With a durable ceiling, that save precedes the first answer. Else SIGTERM causes it."""
+
+        def is_serving() -> bool:
+            return bool(self.host.query_json("status")["state"] == "serving")
+
+        wait_until(lambda: daemon.poll() is not None or is_serving(), "an answer or an exit")
+        if self.has_durable_ceiling:
+            self.exit_code = daemon.poll()
+            daemon.kill()
+            daemon.wait(60)
+        else:
+            daemon.terminate()
+            self.exit_code = daemon.wait(60)
 
 
 SAVE_CALLS = [
@@ -266,17 +280,21 @@ RESERVATION_CALLS = ["openat", "read", "fsync", "openat", "fsync", "close"]
 @pytest.mark.parametrize("setting", ["", "durable_ceiling = false"], ids=["default", "unlimited"])
 @pytest.mark.parametrize("fault", ["signal=KILL", "error=EIO"])
 def test_fault_at_each_system_call_of_a_save(
-    tmp_path: Path, addresses: list[str], monkeypatch: pytest.MonkeyPatch, fault: str, setting: str
+    tmp_path: Path,
+    scripted_servers: list[ScriptedServer],
+    monkeypatch: pytest.MonkeyPatch,
+    fault: str,
+    setting: str,
 ) -> None:
     # LeakSanitizer cannot run in a traced process.
     monkeypatch.setenv("ASAN_OPTIONS", "detect_leaks=0")
-    saves = TracedSaves(tmp_path, addresses, setting)
+    saves = TracedSaves(tmp_path, scripted_servers, setting)
     call_counts: collections.Counter[str] = collections.Counter()
     calls = SAVE_CALLS if setting else SAVE_CALLS + RESERVATION_CALLS
     for index, call in enumerate(calls):
         # Checks the state that the previous fault left, and restores the current file.
         saves.trace_save()
-        assert saves.trace_save()[-len(calls) :] == calls
+        assert saves.trace_save()[: len(calls)] == calls
         call_counts[call] += 1
         saves.trace_save(f"--inject={call}:{fault}:when={call_counts[call]}")
         if fault == "signal=KILL":

@@ -78,6 +78,20 @@ def test_calibration_in_a_late_state_directory_is_loaded_and_not_replaced(host: 
         host.wait_for_status(process_id=daemon.pid, loaded_calibration=saved, state="serving")
 
 
+def test_late_state_directory_is_loaded_although_its_mount_point_has_a_calibration(
+    host: Host,
+) -> None:
+    save_calibration(host)
+    mount_point = shutil.copytree(host.state_directory, host.state_directory.with_name("mount"))
+    saved = save_calibration(host)
+    disk_directory = host.state_directory.rename(host.state_directory.with_name("disk"))
+    mount_point.rename(host.state_directory)
+    with host.start_daemon() as daemon:
+        host.wait_for_status(process_id=daemon.pid)
+        replace_state_directory(host, daemon, disk_directory)
+        host.wait_for_status(process_id=daemon.pid, loaded_calibration=saved, state="serving")
+
+
 def test_daemon_does_not_resume_from_a_backup_of_its_own_save(host: Host) -> None:
     backup_directory = host.state_directory.with_name("backup")
     with host.start_daemon() as daemon:
@@ -122,6 +136,27 @@ def test_read_error_withholds_answers_until_the_calibration_is_read(host: Host) 
     ):
         host.wait_for_status(limit="behind_served_time", state="never_synchronized")
         host.wait_for_status(loaded_calibration=saved, state="serving")
+
+
+@pytest.mark.parametrize("unreadable_name", ["calibration", "ceiling"])
+def test_read_error_in_one_file_does_not_resume_from_the_other(
+    host: Host, unreadable_name: str
+) -> None:
+    save_calibration(host)
+    old_record = (host.state_directory / "calibration").read_bytes()
+    saved = save_calibration(host)
+    new_record = (host.state_directory / "calibration").read_bytes()
+    slot, calibration = (
+        (new_record, old_record) if unreadable_name == "ceiling" else (old_record, new_record)
+    )
+    (host.state_directory / "ceiling").write_bytes(len(slot).to_bytes(4, "little") + slot)
+    (host.state_directory / "calibration").write_bytes(calibration)
+    (host.state_directory / "calibration.old").unlink()
+    shutil.rmtree(host.runtime_directory)
+    path = host.state_directory / unreadable_name
+    with start_with_injection(host, path, "read:error=EIO:when=1..2"):
+        loaded = wait_until(lambda: host.query_json("status").get("loaded_calibration"), "a load")
+        assert isinstance(saved, dict) and loaded["sequence"] == saved["sequence"]
 
 
 def test_stalled_nts_sessions_do_not_hide_the_calibration(host: Host) -> None:

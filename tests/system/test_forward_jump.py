@@ -1,4 +1,4 @@
-"""Expected failures in which the daemon refuses a forward jump that no server has made."""
+"""The daemon refuses no forward jump unless its servers have made one."""
 
 import signal
 import time
@@ -8,7 +8,6 @@ from pathlib import Path
 import pytest
 from curlew_daemon import Host
 from ntp_packet import SERVER_FLAGS
-from open_bug import expect_open_bug
 from programs import wait_until
 from scripted_server import ScriptedServer
 
@@ -50,8 +49,8 @@ class LeapServer(ScriptedServer):
         self.draw_extra_delay_ns = update_leap_state
 
 
-def expect_refused_jump(host: Host, exchange_count: int, journal_file: str) -> None:
-    """Without the bug, the daemon has no alarm 40 exchanges after `exchange_count`."""
+def expect_no_refused_jump(host: Host, exchange_count: int) -> None:
+    """The daemon has no alarm 40 exchanges after `exchange_count`."""
 
     def has_decided() -> bool:
         status = host.query_json("status")
@@ -60,13 +59,7 @@ def expect_refused_jump(host: Host, exchange_count: int, journal_file: str) -> N
         )
 
     wait_until(has_decided, "an alarm, or 40 further exchanges")
-    alarms = host.get_alarms()
-    expect_open_bug(
-        alarms,
-        is_correct="forward_jump" not in alarms,
-        has_symptom="refused a forward jump" in alarms.get("forward_jump", ""),
-        journal_file=journal_file,
-    )
+    assert "forward_jump" not in host.get_alarms()
 
 
 def test_announced_leap_second_is_no_forward_jump(tmp_path: Path) -> None:
@@ -79,7 +72,7 @@ def test_announced_leap_second_is_no_forward_jump(tmp_path: Path) -> None:
                 pytest.skip("the daemon did not synchronize 4 s before the leap second")
             time.sleep(remaining_ns / SECOND_NS + 1)
             exchange_count = host.query_json("status").get("exchange_count", 0)
-            expect_refused_jump(host, exchange_count, "journal/bug-leap-second-refused-as-jump.md")
+            expect_no_refused_jump(host, exchange_count)
 
 
 def test_slow_counter_is_no_forward_jump_after_a_pause(tmp_path: Path) -> None:
@@ -89,8 +82,8 @@ def test_slow_counter_is_no_forward_jump_after_a_pause(tmp_path: Path) -> None:
         with host.start_daemon() as daemon:
             host.wait_for_sync()
             daemon.send_signal(signal.SIGSTOP)
-            # The counter falls 14 ms further behind than the 500 ppm that the daemon permits.
+            # The counter falls 14 ms further behind than at the default limit of 500 ppm.
             time.sleep(10)
             exchange_count = host.query_json("status").get("exchange_count", 0)
             daemon.send_signal(signal.SIGCONT)
-            expect_refused_jump(host, exchange_count, "journal/bug-slow-counter-refused-as-jump.md")
+            expect_no_refused_jump(host, exchange_count)
