@@ -16,6 +16,7 @@ or a second before the next file's first event, whichever is earliest. The check
 
 **Cost:** Without a record and a header, the gap includes the idle time since the previous event.
 
-**Still open:** Without a record or a header, nothing shows an event that was later than all its neighbours. Only a gap over the whole index would cover it.
+**Still open:** Without a record or a header, nothing shows an event that was later than all its neighbours. A writer whose lost blocks were on time, and one whose first lost block was a week late, leave the same bytes.
+Only a loss over the whole index would cover both. It would take the completeness of a host's whole history for each removed file of a writer of 0.6.0.
 
 **Tests:** `DamagedLateBlockTest`, `TruncatedLateFileTest` and `WithoutRecordsTheLossOfARemovedFilePrecedesTheNextLateEvent`.

@@ -59,6 +59,7 @@ A failed writer stops its host's watermark until it is closed, which the manual 
 ## What remains
 
 - A writer of 0.6.0 has no records. Its failure, the truncation of a file without a final name, and the growth of a moved file do not show.
-- A late event that no merger has listed is hidden if both its file and the checkpoint or index are lost. The publisher then has the same files as after `list-merged`.
+- A late event that no merger has listed is hidden if both its file and the index are lost. The publisher then has the same files as after `list-merged`.
+  After the loss of only the checkpoint, the index shows whether it has listed the file, unless a pruned page or a refusal is in the file's time.
 - An application that is killed over a second after its publisher was stopped by hand, and before a reboot, gives an unproved gap.
 - Events from before an estimate that no file of an earlier boot dates have no time. They are sorted at the publisher's time, once.

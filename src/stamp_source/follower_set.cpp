@@ -128,7 +128,8 @@ void FollowerSet::activate_changed_writers(const IndexUpdate& update) {
         start.reindexed_end_ns =
             published_ns != stamp_format::kNoTimeNs ? published_ns : update.host_watermark_ns;
       }
-      followers_.try_emplace(writer_id, writer_id, start);
+      followers_.try_emplace(writer_id, writer_id, start,
+                             is_reindexing_ && published_ns != stamp_format::kNoTimeNs);
     }
     followers_.at(writer_id).report_change();
     active_writers_.insert(writer_id);

@@ -94,6 +94,34 @@ StreamInterval find_loss_interval(const IndexUpdate& update, const WriterPositio
              : recorded;
 }
 
+Result<bool> is_unlisted(const IndexUpdate& update, const StampFileId& id,
+                         const stamp_format::FileEvidence& evidence) {
+  const WriterRecord record = evidence.record.value_or(WriterRecord{});
+  const StreamInterval interval{record.min_time_ns, add_time_offset(record.max_time_ns, 1)};
+  const auto has_last_block = [&](const StampIndex& index) {
+    const auto file = index.files.find(id);
+    return file != index.files.end() &&
+           std::ranges::any_of(file->second.entries, [&record](const IndexEntry& entry) {
+             return entry.end_offset >= record.event_end_offset;
+           });
+  };
+  // Otherwise the last block may have no entry, or one outside the interval or in a pruned page.
+  if (record.event_end_offset == 0 || evidence.get_confirmed_size() < record.event_end_offset ||
+      record.has_flag(WriterRecord::kHasRefusedEvents | WriterRecord::kHasUnknownTimes) ||
+      std::ranges::any_of(update.index.gaps,
+                          std::bind_front(&StreamInterval::overlaps, interval)) ||
+      has_last_block(update.index)) {
+    return false;
+  }
+  for (const std::int64_t number : update.index.find_pages(interval, SIZE_MAX)) {
+    CURLEW_ASSIGN_OR_RETURN(const auto page, update.load_page(number));
+    if (!page || has_last_block(*page)) {
+      return false;
+    }
+  }
+  return true;
+}
+
 Result<std::optional<std::int64_t>> find_next_file_time(const IndexUpdate& update,
                                                         const WriterPosition& position,
                                                         const StampFileId& id) {

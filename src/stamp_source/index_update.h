@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "stamp_source/index_codec.h"
 #include "stamp_source/stamp_directory.h"
 
@@ -37,6 +39,8 @@ struct IndexUpdate {
   std::int64_t remaining_entry_count = 0;
   std::vector<StreamInterval> late_intervals;
   std::vector<std::string> warnings;
+  /// Returns std::nullopt for an unusable page.
+  std::function<Result<std::optional<StampIndex>>(std::int64_t page_number)> load_page;
   bool needs_directory_sync = false;  ///< Before the listing is saved.
 
   /// Makes the bytes of `file` durable. One sync for the whole update covers the names.
@@ -59,6 +63,10 @@ struct IndexUpdate {
                                                 const WriterPosition& position,
                                                 const stamp_format::FileEvidence& evidence,
                                                 std::optional<std::int64_t> next_event_ns);
+
+/// Returns whether the index proves that it has never listed the last block of the file `id`.
+[[nodiscard]] Result<bool> is_unlisted(const IndexUpdate& update, const StampFileId& id,
+                                       const stamp_format::FileEvidence& evidence);
 
 /// Returns the size that a file must have again, if that is known.
 [[nodiscard]] inline std::uint64_t get_loss_end_offset(const stamp_format::FileEvidence& evidence) {

@@ -105,6 +105,7 @@ class DirectoryPublisher final : public StampPublisher {
                        .max_watermark_ns = std::numeric_limits<std::int64_t>::max(),
                        .remaining_entry_count = kMaxListedEntryCount,
                        .warnings = std::exchange(start_warnings_, {})};
+    update.load_page = [this](std::int64_t number) { return load_page(format_page_name(number)); };
     if (host_watermark_ns != stamp_format::kNoTimeNs) {
       update.present_ns = add_time_offset(host_watermark_ns, watermark_delay_ns_ + kLossMarginNs);
       update.max_watermark_ns =

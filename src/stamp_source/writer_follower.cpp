@@ -281,6 +281,10 @@ Result<> WriterFollower::record_missing_file(IndexUpdate& update, const FileEvid
                     find_loss_interval(update, position_, evidence, next_event_ns)};
     loss.may_be_merged = position_.is_reindexed(
         record ? std::min(record->min_time_ns, loss.interval.begin_ns) : kNoTimeNs);
+    if (loss.may_be_merged && has_lost_position_) {
+      CURLEW_ASSIGN_OR_RETURN(const bool is_lost, is_unlisted(update, get_file_id(), evidence));
+      loss.may_be_merged = !is_lost;
+    }
     if (loss.may_be_merged && !is_growing) {
       // The mergers may have stored the file before it was deleted.
       const std::int64_t last_ns =

@@ -13,8 +13,10 @@ namespace curlew {
 /// its time is in a gap. The writer has ended only if the same holds for its remaining events.
 class WriterFollower {
  public:
-  WriterFollower(std::uint64_t writer_id, const WriterPosition& position)
-      : writer_id_(writer_id), position_(position) {}
+  /// With `has_lost_position`, the index has outlasted the checkpoint.
+  WriterFollower(std::uint64_t writer_id, const WriterPosition& position,
+                 bool has_lost_position = false)
+      : writer_id_(writer_id), position_(position), has_lost_position_(has_lost_position) {}
 
   /// Returns whether the writer has ended, and all its blocks are indexed. After an error, the next
   /// call continues at the same block.
@@ -66,6 +68,7 @@ class WriterFollower {
 
   std::uint64_t writer_id_;
   WriterPosition position_;
+  bool has_lost_position_;
   std::optional<FileIndexer> indexer_;
   bool uses_lock_ = false;  ///< The writer is known to lock its files.
   bool has_ended_for_good_ = false;

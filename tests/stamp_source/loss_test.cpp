@@ -473,14 +473,33 @@ TEST_F(LossTest, RegistrationFromABackupGivesNoLoss) {
   EXPECT_THAT(list_interval({kStartNs, get_time_ns(20)}).losses, IsEmpty());
 }
 
-TEST_F(LossTest, LateEventIsHiddenIfItsFileAndTheCheckpointAreLost) {
+TEST_F(LossTest, WithoutTheCheckpointTheIndexShowsWhichLateFileItHasListed) {
+  publish(get_time_ns(19));
+  for (const int second : {3, 6}) {
+    {
+      ManualWriter writer(get_path("feed.stamps"));
+      writer.write_events({{0, get_time_ns(second + 0.5)}});
+    }
+    for (int update = 0; second == 3 && update < 2; ++update) {
+      publish(get_time_ns(19));  // The second update moves the entry to a page.
+    }
+    remove(get_path("feed.stamps"));
+  }
+  remove(get_path("curlew-index/checkpoint"));
+  restart_publisher();
+  EXPECT_THAT(find_incomplete_seconds(), ElementsAre(3, 6));
+  EXPECT_THAT(list_interval(get_second(3)).losses, IsEmpty());
+  EXPECT_EQ(list_interval(get_second(6)).losses.size(), 1U);
+}
+
+TEST_F(LossTest, LateEventIsHiddenIfItsFileAndTheIndexAreLost) {
   publish(get_time_ns(9));
   {
     ManualWriter writer(get_path("feed.stamps"));
     writer.write_events({{0, get_time_ns(3.5)}});
   }
   remove(get_path("feed.stamps"));
-  remove(get_path("curlew-index/checkpoint"));
+  remove_all(get_path("curlew-index"));
   restart_publisher();
   EXPECT_THAT(find_incomplete_seconds(), ElementsAre(3));
   EXPECT_OPEN_BUG(list_interval(get_second(3)).losses, testing::SizeIs(1), IsEmpty(),
