@@ -2,7 +2,8 @@
 
 **Status:** A limit since [stamp-format-3](stamp-format-3.md): closing the descriptors of a writer is documented misuse. The checks before each use remain.
 A check and its use are two system calls, so the writer also moves its descriptors to numbers from 512 on. A program would have to close them and open 500 others in between.
-`test_number_that_is_reused_during_a_background_write_gets_no_event` holds a write there. Only a private descriptor table for all of a writer's calls would close that too. The rest describes 0.5.0.
+`test_number_that_is_reused_during_a_background_write_gets_no_event` holds a write there. Only a private descriptor table for all of a writer's calls would close that too.
+In a process that already has threads, the first writer takes about 35 ms longer to create, because the kernel grows the table. The rest describes 0.5.0.
 
 **Found by:** the model tester of the writer's second fixes.
 

@@ -60,6 +60,7 @@ EventWriter::EventWriter(const char* path, const curlew_stamp_file_options& opti
       capacity_(get_capacity(options)),
       waits_when_full_(options.refuses_when_full == 0) {
   check_error_number(select_producer_clock(get_last_runtime_directory()));
+  WriterDirectory::expand_descriptor_table();
   const auto make_task = [this](std::function<void()> action) {
     return [this, action = std::move(action)] {
       if (has_files_) {

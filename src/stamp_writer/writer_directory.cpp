@@ -56,6 +56,10 @@ WriterDirectory::WriterDirectory(const std::filesystem::path& writer_path)
   absolute_path_ = std::filesystem::absolute(writer_path, error);
 }
 
+void WriterDirectory::expand_descriptor_table() {
+  raise_number(OwnedDescriptor::open_path("/", O_PATH));
+}
+
 std::optional<WriterDirectory> WriterDirectory::open_replacement() const {
   struct stat own {};
   struct stat named {};

@@ -18,6 +18,10 @@ class WriterDirectory {
  public:
   explicit WriterDirectory(const std::filesystem::path& writer_path);
 
+  /// Makes space for the high numbers of a writer's descriptors. Once the process has a second
+  /// thread, the kernel takes tens of milliseconds for that.
+  static void expand_descriptor_table();
+
   /// Returns the last component of the writer's path.
   [[nodiscard]] const std::string& get_writer_name() const { return writer_name_; }
   [[nodiscard]] int get_number() const { return descriptor_.get_number(); }
