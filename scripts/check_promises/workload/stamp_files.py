@@ -25,10 +25,12 @@ def record_merged_events(
     true_ranges = [json.loads(line) for line in lines if line != "null"]
     unconfirmed_count = lines[::-1].index("null")
     command: list[str | Path] = ["curlewctl", "merge", "--state-dir", state_directory]
+    # A false configuration puts stamps in doubt. The rules compare each with true time.
+    command += ["--accept-contradictions"]
     # A kill can follow the close.
     is_truncated = is_killed and not _has_last_block(stamp_path)
     served_rows = _read_rows([*command, "--as-served", stamp_path], is_truncated)
-    refined_rows = _read_rows([*command, "--accept-contradictions", stamp_path], is_truncated)
+    refined_rows = _read_rows([*command, stamp_path], is_truncated)
     recorder.add_event(
         "merge",
         host,
