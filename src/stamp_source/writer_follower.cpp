@@ -43,6 +43,16 @@ StreamInterval find_pending_refusal_interval(const IndexUpdate& update,
   return {add_time_offset(std::min(last_event_ns, end_ns), -kLossMarginNs), end_ns};
 }
 
+/// Returns whether only an outdated copy of the registration has made the writer look dead.
+bool has_continued_after_death(const WriterPosition& position,
+                               const RegistrationReader& registration,
+                               const std::optional<WriterRecord>& record) {
+  return position.state == State::kDead && record &&
+         (registration.is_locked() || record->last_block_kind == BlockKind::kEndOfSeries ||
+          record->watermark_ns > position.file_watermark_ns ||
+          record->event_end_offset > position.dead_end_offset);
+}
+
 void warn_of_failure(IndexUpdate& update, std::uint64_t writer_id) {
   update.warnings.push_back(fmt::format(
       "writer {:016x} has failed, so the watermark cannot advance until it is closed", writer_id));
@@ -64,10 +74,9 @@ Result<bool> WriterFollower::index_new_blocks(IndexUpdate& update) {
   if (update.remaining_entry_count <= 0 && !indexer_ && position_.state == State::kReading) {
     return false;  // Each update of a backlog would otherwise open and sync every writer's file.
   }
-  if (update.directory.get_registered_writers().contains(writer_id_)) {
-    uses_lock_ = true;
-    position_.is_imported = false;
-  }
+  const bool is_registered = update.directory.get_registered_writers().contains(writer_id_);
+  uses_lock_ |= is_registered;
+  position_.is_imported &= !is_registered;
   std::optional<RegistrationReader> registration;
   Step step = has_ended_for_good_ ? Step::kEnd : Step::kContinue;
   while (step == Step::kContinue && position_.state != State::kClosed) {
@@ -178,11 +187,7 @@ Result<WriterFollower::Step> WriterFollower::follow_unlocked_file(
   const BlockKind recorded_kind = evidence.record.value_or(WriterRecord{}).last_block_kind;
   const bool has_later_file = find_next_file(update) != nullptr ||
                               registration.get_record_count() > position_.file_index + 1;
-  // Only an outdated copy of the registration has made such a writer look dead.
-  if (position_.state == State::kDead && evidence.record &&
-      (registration.is_locked() || recorded_kind == BlockKind::kEndOfSeries ||
-       evidence.record->watermark_ns > position_.file_watermark_ns ||
-       evidence.record->event_end_offset > position_.dead_end_offset)) {
+  if (has_continued_after_death(position_, registration, evidence.record)) {
     position_.state = State::kReading;
   }
   const bool is_running = registration.is_locked() && !has_later_file;

@@ -230,7 +230,7 @@ TEST(RollbackDetectorTest, ObservedPowerLossesHaveNoGapAfterAnyFurtherReboots) {
     StampIndex listing{.version = {1}, .runs = {{7, 1}}};
     for (int boot_index = 0; boot_index < 100; ++boot_index) {
       listing.is_stopped = (boot_index - 1) % power_loss_period != 0;
-      listing.add_boot(boot_index + 1, boot_index * 100 * kSecondNs);
+      listing.add_boot(boot_index + 1, 100 * kSecondNs * boot_index);
       for (const int second : {boot_index * 100 + 1, boot_index * 100 + 2}) {
         listing.watermark_ns = second * kSecondNs;
         listing.advance_sequence_number(1);
