@@ -8,6 +8,7 @@
 #include <random>
 
 #include "stamp_source/counter_placement.h"
+#include "stamp_source/entry_compaction.h"
 #include "stamp_source/follower_set.h"
 #include "stamp_source/index_store.h"
 #include "stamp_source/loss_repair.h"
@@ -142,6 +143,7 @@ class DirectoryPublisher final : public StampPublisher {
     if (update.needs_directory_sync) {
       CURLEW_RETURN_IF_ERROR(sync_directory(directory_.get_path()));
     }
+    limit_index_size(update, kListingName, index_);
     CURLEW_RETURN_IF_ERROR(publish_changes());
     if (unused_page) {
       store_.remove_page(*unused_page);
@@ -263,6 +265,14 @@ class DirectoryPublisher final : public StampPublisher {
     return has_changed;
   }
 
+  void limit_index_size(IndexUpdate& update, const std::string& name, StampIndex& index) const {
+    if (!fit_index_file(index, index_.losses)) {
+      update.warnings.push_back(
+          fmt::format("{}: it has too many files for {} bytes, so no merger can read it", name,
+                      kMaxIndexFileSize));
+    }
+  }
+
   /// After a start or a rename, examines all pages within a few updates, the newest first.
   Result<> update_names_in_pages(IndexUpdate& update) {
     if (directory_.take_rename_flag() || update_count_ == 0) {
@@ -370,6 +380,7 @@ class DirectoryPublisher final : public StampPublisher {
       page->sequence_number = index_.sequence_number;
       page->watermark_ns = std::max(page->watermark_ns, addition.watermark_ns);
       page->add_files(addition.files);
+      limit_index_size(update, name, *page);
       CURLEW_RETURN_IF_ERROR(store_.save_index(name, *page));
       index_.add_page(page_number);
     }

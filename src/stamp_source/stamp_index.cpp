@@ -7,6 +7,7 @@
 
 #include "common/text.h"
 #include "stamp_source/change_log.h"
+#include "stamp_source/entry_compaction.h"
 
 namespace curlew {
 namespace {
@@ -14,6 +15,9 @@ namespace {
 constexpr std::size_t kMaxGapCount = 32;
 /// Bounds the memory that one source's listing takes in a merger, for each page's time.
 constexpr std::size_t kMaxListedRangeCount = 4096;
+/// Beyond one for each file. With more, bytes that cost less than a request are retrieved too.
+constexpr std::size_t kMaxExactRangeCount = 32;
+constexpr std::uint64_t kRequestCostSize = 64 << 10;
 
 std::int64_t divide_rounding_down(std::int64_t value, std::int64_t divisor) {
   return value / divisor - (value % divisor < 0 ? 1 : 0);
@@ -306,23 +310,37 @@ Result<SourceListing> select_interval(const StampIndex& index, const StreamInter
                           (__int128_t{kPageCellCount} * kIndexIntervalNs);
   const std::size_t max_range_count =
       kMaxListedRangeCount * static_cast<std::size_t>(1 + page_count);
+  std::map<StampFileId, IndexedFile> selected;
   for (const auto& [id, indexed] : index.files) {
-    IndexedFile selected;
+    IndexedFile ranges;
     for (const IndexEntry& entry : indexed.entries) {
       if (get_cell_interval(entry.cell_number, entry.cell_number).overlaps(interval)) {
-        selected.entries.push_back({0, entry.begin_offset, entry.end_offset});
+        ranges.entries.push_back({0, entry.begin_offset, entry.end_offset});
       }
     }
-    selected.normalize_entries();
-    if (listing.ranges.size() + listing.unfinished_file_names.size() + selected.entries.size() >
-        max_range_count) {
-      return make_failure("the interval has more than {} ranges", max_range_count);
+    if (!ranges.entries.empty()) {
+      ranges.normalize_entries();
+      selected.emplace_hint(selected.end(), id, std::move(ranges));
     }
-    for (const IndexEntry& entry : selected.entries) {
+  }
+  const auto has_few_ranges = [&](std::uint64_t distance) {
+    std::size_t count = 0;
+    for (const auto& [id, ranges] : selected) {
+      count += ranges.entries.size();
+    }
+    return count <= max_range_count &&
+           (count <= selected.size() + kMaxExactRangeCount || distance >= kRequestCostSize);
+  };
+  if (!compact_entries(selected, index.losses, has_few_ranges)) {
+    return make_failure("the interval has more than {} ranges", max_range_count);
+  }
+  for (const auto& [id, ranges] : selected) {
+    const ListedFile& file = index.files.at(id).file;
+    for (const IndexEntry& entry : ranges.entries) {
       if (entry.end_offset == 0) {
-        listing.unfinished_file_names.push_back(indexed.file.name);
+        listing.unfinished_file_names.push_back(file.name);
       } else {
-        listing.ranges.push_back({indexed.file, entry.begin_offset, entry.end_offset});
+        listing.ranges.push_back({file, entry.begin_offset, entry.end_offset});
       }
     }
   }
