@@ -63,7 +63,7 @@ void visit_fields(MaybeConst<SourceCheckpoint> auto& source, auto& visitor) {
 
 void visit_fields(MaybeConst<PeerCheckpoint> auto& peer, auto& visitor) {
   visitor(peer.position, peer.heartbeat_count, peer.is_available, peer.unread_slices,
-          peer.repaired_slices);
+          peer.repaired_slices, peer.retention_ns);
 }
 
 void visit_fields(MaybeConst<SchedulerCheckpoint> auto& checkpoint, auto& visitor) {

@@ -10,6 +10,7 @@ void MergerQuorum::observe_statuses(std::span<const Result<MergerStatus>> status
   mergers_.resize(statuses.size());
   unreachable_reason_.clear();
   copy_count_ = statuses.size();
+  max_source_count_ = 0;
   for (std::size_t index = 0; index < statuses.size(); ++index) {
     Merger& merger = mergers_[index];
     const Result<MergerStatus>& status = statuses[index];
@@ -29,6 +30,10 @@ void MergerQuorum::observe_statuses(std::span<const Result<MergerStatus>> status
     merger.is_reachable = true;
     merger.is_refilling = status->is_refilling;
     merger.first_slice = status->first_slice;
+    merger.source_count = status->reachable_source_count;
+    if (now - merger.heartbeat_time <= kHeartbeatTimeout) {
+      max_source_count_ = std::max(max_source_count_, merger.source_count);
+    }
   }
 }
 

@@ -36,18 +36,22 @@ class MergerQuorum {
   struct Merger {
     bool is_reachable = false;
     bool is_refilling = false;
+    std::uint32_t source_count = 0;  ///< That it can reach.
     std::int64_t first_slice = 0;
     std::pair<std::uint64_t, std::uint64_t> heartbeat;
     TimePoint heartbeat_time;  ///< Of the last change, or else of the first status.
     bool has_changed = false;
   };
 
+  /// Without most sources, a merger neither advances its first slice nor stores its share.
   [[nodiscard]] bool has_stopped(const Merger& merger) const {
-    return now_ - merger.heartbeat_time > kHeartbeatTimeout;
+    return now_ - merger.heartbeat_time > kHeartbeatTimeout ||
+           2 * merger.source_count < max_source_count_;
   }
 
   std::vector<Merger> mergers_;
   std::size_t copy_count_ = 1;
+  std::uint32_t max_source_count_ = 0;  ///< Of the mergers with a recent heartbeat.
   TimePoint now_;
   std::string unreachable_reason_;
 };

@@ -41,13 +41,6 @@ constexpr std::chrono::seconds kCheckpointInterval{5};
 
 std::int64_t read_time_ns() { return read_system_clock().time_since_epoch().count(); }
 
-/// Returns whether df(1) shows over 90%.
-bool is_disk_nearly_full(const std::filesystem::path& directory) {
-  std::error_code error;
-  const std::filesystem::space_info info = space(directory, error);
-  return !error && info.available < (info.capacity - info.free) / 9;
-}
-
 class ThreadedMerger final : public MergerService {
  public:
   ThreadedMerger(MergerOptions options, SliceStore store)
@@ -277,7 +270,7 @@ class ThreadedMerger final : public MergerService {
                                           std::min(state_.scheduler->get_options().slices.end,
                                                    grid_.get_slice_index(read_time_ns()) + 1)});
     }
-    while (is_disk_nearly_full(store_.get_directory()) &&
+    while (store_.is_nearly_full() &&
            surplus_remover_.examine_next_group(/*keeps_takeovers=*/false)) {
     }
     start_timer(kSurplusInterval, [this] {
@@ -285,7 +278,7 @@ class ThreadedMerger final : public MergerService {
       return Result<>{};
     });
     start_timer(kSurplusInterval, [this] {
-      const bool is_nearly_full = is_disk_nearly_full(store_.get_directory());
+      const bool is_nearly_full = store_.is_nearly_full();
       const std::scoped_lock lock(state_.mutex);
       state_.scheduler->set_disk_nearly_full(is_nearly_full);
       return Result<>{};

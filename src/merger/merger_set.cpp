@@ -189,6 +189,13 @@ RevisionList MergerSet::fetch_revisions(std::int64_t slice_index, SliceGrid grid
   return query.list_revisions();
 }
 
+bool MergerSet::has_copy(std::int64_t slice_index, const RevisionList& list,
+                         std::size_t merger_index, const SliceManifest& manifest) {
+  const auto copy = std::ranges::find(list.revisions, merger_index, &StoredRevision::merger_index);
+  return copy != list.revisions.end() && copy->manifest.includes_revision(manifest) &&
+         copy->manifest.includes_events(manifest) && check_data_sizes(slice_index, *copy);
+}
+
 Result<> MergerSet::check_data_sizes(std::int64_t slice_index, const StoredRevision& revision) {
   for (const SliceData& data : revision.manifest.list_data_files()) {
     CURLEW_ASSIGN_OR_RETURN(const std::string problem,

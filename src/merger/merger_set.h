@@ -59,6 +59,10 @@ class MergerSet {
   /// Fails unless the revision's merger serves the last byte of each of its layers.
   [[nodiscard]] Result<> check_data_sizes(std::int64_t slice_index, const StoredRevision& revision);
 
+  /// Returns whether the merger's revision in `list` includes `manifest`, and has its data.
+  [[nodiscard]] bool has_copy(std::int64_t slice_index, const RevisionList& list,
+                              std::size_t merger_index, const SliceManifest& manifest);
+
   /// Fails the running reads and all later ones, so that every call returns soon.
   void cancel_reads();
 

@@ -31,6 +31,7 @@ void PeerTracker::resume_peers(std::span<const PeerCheckpoint> checkpoints, Slic
     peer.position = checkpoint.position;
     peer.heartbeat_count = checkpoint.heartbeat_count;
     peer.is_available = checkpoint.is_available;
+    peer.retention_ns = checkpoint.retention_ns;
     peer.heartbeat_time_ns = checkpoint.is_available ? 0 : -kStreamLimit;
     peer.unread_slices.insert_slices(checkpoint.unread_slices);
     queues.add_slices(get_repair_queue(index), checkpoint.repaired_slices);
@@ -41,9 +42,12 @@ std::vector<PeerCheckpoint> PeerTracker::make_checkpoints(const SliceQueues& que
   std::vector<PeerCheckpoint> checkpoints;
   checkpoints.reserve(peers_.size());
   for (const Peer& peer : peers_) {
-    PeerCheckpoint checkpoint{peer.position, peer.heartbeat_count, peer.is_available,
+    PeerCheckpoint checkpoint{peer.position,
+                              peer.heartbeat_count,
+                              peer.is_available,
                               peer.unread_slices,
-                              queues.get_queue(get_repair_queue(checkpoints.size()))};
+                              queues.get_queue(get_repair_queue(checkpoints.size())),
+                              peer.retention_ns};
     for (const SliceSet& slices : peer.recent_slices) {
       checkpoint.unread_slices.insert_slices(slices);
     }
@@ -99,6 +103,7 @@ SliceSet PeerTracker::observe_status(std::size_t index, const MergerStatus& stat
                    time_ns);
   peer.position = status.get_change_position();
   peer.heartbeat_count = status.heartbeat_count;
+  peer.retention_ns = status.retention_ns;
   peer.status = status;
   return changed_slices;
 }
@@ -184,6 +189,7 @@ void PeerTracker::update_availability(const OwnProgress& own, std::int64_t time_
       queues.get_queue(get_repair_queue(index)).clear();
     } else {
       queues.add_all_slices(get_repair_queue(index));
+      queues.repeat_late_changes();
       // Its latest slices may have no copy yet, and readers wait for them first.
       queues.add_range(
           QueueKind::kNew,
@@ -274,6 +280,16 @@ std::vector<std::uint32_t> PeerTracker::list_unavailable_mergers() const {
   std::vector<std::uint32_t> indexes;
   for (std::uint32_t index = 0; index < peers_.size(); ++index) {
     if (!peers_[index].is_available) {
+      indexes.push_back(index);
+    }
+  }
+  return indexes;
+}
+
+std::vector<std::size_t> PeerTracker::list_retaining_peers(std::int64_t age_ns) const {
+  std::vector<std::size_t> indexes;
+  for (std::size_t index = 0; index < peers_.size(); ++index) {
+    if (peers_[index].retention_ns - options_.retention_ns > age_ns) {
       indexes.push_back(index);
     }
   }

@@ -64,6 +64,8 @@ class PeerTracker {
   /// Returns the lowest `next_slice` in the peers' last statuses.
   [[nodiscard]] std::optional<std::int64_t> find_min_next_slice() const;
   [[nodiscard]] std::vector<std::uint32_t> list_unavailable_mergers() const;
+  /// Returns the peers that still keep a slice which this merger let expire `age_ns` ago.
+  [[nodiscard]] std::vector<std::size_t> list_retaining_peers(std::int64_t age_ns) const;
 
   [[nodiscard]] bool is_available(std::size_t index) const { return peers_[index].is_available; }
   [[nodiscard]] bool is_reachable(std::size_t index) const { return peers_[index].is_reachable; }
@@ -92,6 +94,7 @@ class PeerTracker {
     bool is_restarted = false;    ///< Its run has replaced one that had a heartbeat.
     bool is_catching_up = false;  ///< Its heartbeats do not count yet.
     std::int64_t max_next_slice = 0;
+    std::int64_t retention_ns = 0;    ///< Of its last status, also of an earlier run; or 0.
     std::int64_t retained_slice = 0;  ///< Its retention is shorter, and it lacks the earlier ones.
     std::int64_t heartbeat_time_ns = 0;
     std::int64_t progress_time_ns = 0;

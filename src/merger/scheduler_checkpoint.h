@@ -35,6 +35,7 @@ struct PeerCheckpoint {
   bool is_available = true;
   SliceSet unread_slices;  ///< They are checked when the peer answers.
   SliceSet repaired_slices;
+  std::int64_t retention_ns = 0;  ///< 0 if it is unknown.
 };
 
 struct SchedulerCheckpoint {

@@ -30,8 +30,25 @@ void SliceQueues::release_slices(QueueKind kind, std::int64_t end_slice) {
 }
 
 void SliceQueues::add_range(QueueKind kind, SliceRange range) {
-  get_queue(kind).insert_range(
-      {std::max(range.begin, released_slices_.begin), std::min(range.end, released_slices_.end)});
+  range = {std::max(range.begin, released_slices_.begin),
+           std::min(range.end, released_slices_.end)};
+  get_queue(kind).insert_range(range);
+  if (kind == QueueKind::kLate) {
+    late_slices_[0].insert_range(range);
+  }
+}
+
+void SliceQueues::repeat_late_changes() {
+  for (const SliceSet& slices : late_slices_) {
+    get_queue(QueueKind::kLate).insert_slices(slices);
+  }
+}
+
+void SliceQueues::expire_late_changes(std::int64_t time_ns) {
+  constexpr std::int64_t kPeriodNs = 60'000'000'000;
+  if (std::exchange(late_period_number_, time_ns / kPeriodNs) != time_ns / kPeriodNs) {
+    late_slices_[1] = std::exchange(late_slices_[0], SliceSet());
+  }
 }
 
 void SliceQueues::add_slices(QueueKind kind, const SliceSet& slices) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <map>
 #include <optional>
 #include <vector>
@@ -45,6 +46,12 @@ class SliceQueues {
   void add_slices(QueueKind kind, const SliceSet& slices);
   void add_all_slices(QueueKind kind) { add_range(kind, released_slices_); }
 
+  /// Queues the late changes of the last one to two minutes again. Their owner may not have seen
+  /// them.
+  void repeat_late_changes();
+  /// `time_ns` is the scheduler's monotonic clock.
+  void expire_late_changes(std::int64_t time_ns);
+
   [[nodiscard]] SliceSet& get_queue(QueueKind kind) { return get_entry(kind).slices; }
   [[nodiscard]] const SliceSet& get_queue(QueueKind kind) const;
   [[nodiscard]] std::vector<QueueKind> list_kinds() const;
@@ -75,6 +82,8 @@ class SliceQueues {
   std::vector<Queue> queues_;
   std::map<std::int64_t, RunningJob> running_jobs_;
   SliceRange released_slices_;
+  std::array<SliceSet, 2> late_slices_;  ///< Of this minute, and of the previous one.
+  std::int64_t late_period_number_ = 0;
 };
 
 }  // namespace curlew

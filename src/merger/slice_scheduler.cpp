@@ -104,6 +104,7 @@ void SliceScheduler::advance_time(std::int64_t now_ns) {
   elapsed_ns_ += std::clamp<std::int64_t>(now_ns - now_ns_.value_or(now_ns), 0, kMaxTimeStepNs);
   now_ns_ = now_ns;
   release_due_slices(now_ns);
+  queues_.expire_late_changes(elapsed_ns_);
   peers_.update_availability(get_own_progress(), elapsed_ns_, queues_);
   router_.reclaim_slices(peers_, elapsed_ns_, queues_);
   std::ignore = route_new_slices();

@@ -366,12 +366,21 @@ bool SliceStore::remove_slice(std::int64_t slice_index, const SliceManifest& man
   return true;
 }
 
-Result<> SliceStore::remove_expired_slices(std::int64_t first_slice) const {
+bool SliceStore::is_nearly_full() const {
+  std::error_code error;
+  const std::filesystem::space_info info = space(directory_, error);
+  return !error && info.available < (info.capacity - info.free) / 9;
+}
+
+Result<> SliceStore::remove_expired_slices(
+    std::int64_t first_slice,
+    const std::function<bool(const std::filesystem::path&)>& can_remove) const {
   std::error_code error;
   for (const auto& entry :
        std::filesystem::directory_iterator(directory_ / kSliceDirectoryName, error)) {
     const auto group = parse_integer<std::int64_t>(entry.path().filename().string());
-    if (group && *group < first_slice / kSlicesPerGroup && (remove_all(entry, error), error)) {
+    if (group && *group < first_slice / kSlicesPerGroup && (!can_remove || can_remove(entry)) &&
+        (remove_all(entry, error), error)) {
       return make_failure("cannot remove {}: {}", entry.path().string(), error.message());
     }
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <map>
 #include <optional>
 
@@ -90,8 +91,13 @@ class SliceStore {
   /// `manifest` is the local revision. Returns false if the slice is kept, as it is while replaced
   /// data has events that the revision lacks.
   [[nodiscard]] bool remove_slice(std::int64_t slice_index, const SliceManifest& manifest) const;
-  /// Removes each group of slices that lies wholly before `first_slice`.
-  [[nodiscard]] Result<> remove_expired_slices(std::int64_t first_slice) const;
+  /// Removes each group of slices that lies wholly before `first_slice`, if `can_remove` is empty
+  /// or accepts its directory.
+  [[nodiscard]] Result<> remove_expired_slices(
+      std::int64_t first_slice,
+      const std::function<bool(const std::filesystem::path&)>& can_remove = {}) const;
+  /// Returns whether df(1) shows over 90%.
+  [[nodiscard]] bool is_nearly_full() const;
 
   [[nodiscard]] const std::filesystem::path& get_directory() const { return directory_; }
 

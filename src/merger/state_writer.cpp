@@ -6,6 +6,8 @@ namespace curlew {
 namespace {
 
 constexpr std::chrono::milliseconds kHeartbeatInterval{190};
+/// The first application of the retention delays the start.
+constexpr std::chrono::seconds kMaxExpiryCheckDuration{1};
 
 }  // namespace
 
@@ -100,7 +102,11 @@ Result<> StateWriter::apply_retention() {
   // Neither a reader nor a later run with a longer retention must take the removed slices for lost.
   // If the disk is full, the next status repeats these writes.
   std::ignore = publish_status();
-  return context_.store->remove_expired_slices(first_slice);
+  const bool is_nearly_full = context_.store->is_nearly_full();
+  const SteadyTime deadline = std::chrono::steady_clock::now() + kMaxExpiryCheckDuration;
+  return context_.store->remove_expired_slices(first_slice, [&](const auto& directory) {
+    return is_nearly_full || expiry_guard_.can_remove_group(directory, deadline);
+  });
 }
 
 }  // namespace curlew

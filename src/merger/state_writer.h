@@ -1,5 +1,6 @@
 #pragma once
 
+#include "merger/expiry_guard.h"
 #include "merger/merger_state.h"
 #include "merger/slice_builder.h"
 
@@ -29,6 +30,7 @@ class StateWriter {
 
   MergerState& state_;
   const BuilderContext& context_;
+  ExpiryGuard expiry_guard_{state_, context_};
 
   std::mutex checkpoint_mutex_;  ///< Guards that file. Precedes `status_mutex_`.
   /// Guards the files of the status and the settings, and the members below. Precedes the state's.

@@ -179,6 +179,10 @@ Result<std::optional<FollowedSlice>> StreamFollower::read_slice() {
     }
     if (next_slice_ >= slices_.end && changed_slices_.is_empty() && active_slices_.empty() &&
         pending_slices_.empty()) {
+      if (!quorum_.has_quorum() && !std::exchange(has_awaited_quorum_, true)) {
+        poll_time_ = {};  // The next poll then waits for every status.
+        continue;
+      }
       CURLEW_RETURN_IF_ERROR(check_revisions());
       return std::nullopt;
     }
@@ -296,6 +300,11 @@ Result<> StreamFollower::check_revisions() const {
   }
   if (has_missed_revision_) {
     return make_failure("a revision has expired before it could be read");
+  }
+  if (!quorum_.has_quorum() && options_.min_state != SourceState::kMissing) {
+    return make_failure(
+        "the output may lack late events, because too few mergers are reachable: {}",
+        quorum_.get_unreachable_reason());
   }
   return {};
 }

@@ -98,7 +98,7 @@ class StreamFollower {
   [[nodiscard]] Result<> advance_downloads(SliceRange slices);
   /// Returns a slice of which a revision can be returned now.
   [[nodiscard]] std::optional<std::int64_t> choose_loaded_slice();
-  /// Fails if a returned slice has not kept `min_state`.
+  /// Fails if a returned slice has not kept `min_state`, or may have a revision that was not read.
   [[nodiscard]] Result<> check_revisions() const;
   /// Selects the revisions that may be taken.
   [[nodiscard]] Result<> examine_slice(std::int64_t slice_index, ActiveSlice& active);
@@ -126,6 +126,7 @@ class StreamFollower {
   std::map<std::int64_t, SliceManifest> pending_slices_;
   bool has_reported_wait_ = false;  ///< For `next_slice_`.
   bool has_missed_revision_ = false;
+  bool has_awaited_quorum_ = false;
   bool prefers_revision_ = false;
   std::chrono::steady_clock::time_point poll_time_;
   std::chrono::steady_clock::time_point retry_time_;

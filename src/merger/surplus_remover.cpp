@@ -66,9 +66,7 @@ bool SurplusRemover::is_stored_by_peers(std::int64_t slice_index, const SliceMan
   const auto merger_count = static_cast<std::uint32_t>(state_.options.merger_locations.size());
   for (std::uint32_t rank = 0; rank < state_.options.copy_count; ++rank) {
     const std::size_t index = get_preferred_merger(slice_index, rank, merger_count);
-    const auto copy = std::ranges::find(list.revisions, index, &StoredRevision::merger_index);
-    if (copy == list.revisions.end() || !copy->manifest.includes_revision(own) ||
-        !copy->manifest.includes_events(own) || !peers.check_data_sizes(slice_index, *copy)) {
+    if (!peers.has_copy(slice_index, list, index, own)) {
       return false;
     }
   }

@@ -186,6 +186,17 @@ class MergerQuorumTest : public testing::Test {
   MergerQuorum::TimePoint now_;
 };
 
+TEST_F(MergerQuorumTest, MergerWithoutSourcesDoesNotKeepAnExpiredStart) {
+  statuses_[1]->reachable_source_count = statuses_[2]->reachable_source_count = 4;
+  statuses_[1]->first_slice = statuses_[2]->first_slice = 2000;
+  advance_time(1s);
+  advance_time(1s);
+  EXPECT_EQ(quorum_.find_first_slice(), 2000);
+  statuses_[0]->reachable_source_count = 2;
+  advance_time(1s);
+  EXPECT_EQ(quorum_.find_first_slice(), 50);
+}
+
 TEST_F(MergerQuorumTest, NeedsAllButFewerThanTheCopies) {
   statuses_[0]->is_refilling = statuses_[1]->is_refilling = true;
   advance_time(1s);

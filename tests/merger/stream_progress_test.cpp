@@ -272,6 +272,19 @@ TEST(StreamProgressTest, OverloadedSurvivorRevisesTheSealedSlicesOfADeadPeer) {
   });
 }
 
+TEST(StreamProgressTest, LateEventJustBeforeATakeoverWaitsForNoRepair) {
+  for_each_seed(2, [](std::uint32_t seed) {
+    TimedWorld world(seed, {.merger_count = 3});
+    world.run_for(600);
+    const std::int64_t slice = kFirstSlice + 30;
+    world.stop_merger(slice % 3);
+    world.sources_[0].append_event(kGrid.get_interval(slice).begin_ns);
+    world.run_for(5);
+    const Disk& disk = world.mergers_[get_preferred_merger(slice, 1, 3)].disk;
+    EXPECT_EQ(disk.manifests.at(slice).data.totals.event_count, 1);
+  });
+}
+
 TEST(StreamProgressTest, MergerInACrashLoopOwnsNoSlice) {
   for_each_seed(10, [](std::uint32_t seed) {
     TimedWorld world(seed, {.merger_count = 2 + seed % 3, .slice_ticks = 3});

@@ -1,4 +1,6 @@
-"""A merger frees the copies that it has stored for its peers, and no others."""
+"""A merger frees a copy only if the mergers that must keep the slice have it."""
+
+import time
 
 import pytest
 from programs import wait_until
@@ -81,3 +83,27 @@ def test_extra_copy_stays_while_a_preferred_merger_has_a_truncated_file(
     stream.start_merger(0)
     expected = set(range(SLICE_COUNT)) - set(offsets[1:])
     wait_until(lambda: list_stored_slices(stream, 0) == expected, "the removal of the others")
+
+
+def test_expired_group_stays_until_the_longer_retention_has_its_copies(
+    stream: DirectoryStream,
+) -> None:
+    stream.start_ns -= 1200 * SLICE_NS
+    stream.write_file("a/feed.stamps", [stream.start_ns + n * 10**8 for n in range(1, 89)])
+    stream.start_publishers()
+    stream.start_mergers("a a\nb b\n", "--copies=1")
+    wait_until(lambda: stream.list_merged_files("--copies=1"), "the file")
+    (stream.directory / "a/feed.stamps").unlink()
+    stream.kill_process("merger0")
+    stream.start_merger(1, "a a\nb b\n", "--copies=1", "--retention=10s")
+    # A start applies the retention before its first job.
+    path = stream.directory / "merger1/slices"
+    first_index = time.time_ns() // SLICE_NS + 2
+    wait_until(
+        lambda: any(int(file.stem) >= first_index for file in path.glob("*/*.manifest")),
+        "a new slice",
+    )
+    assert len(list_stored_slices(stream, 1)) == SLICE_COUNT // 2
+    stream.start_merger(0, "a a\nb b\n", "--copies=1")
+    wait_until(lambda: not list_stored_slices(stream, 1), "the removal of the group")
+    assert stream.run_follow("--no-header").stdout.count("feed.stamps") == 88
