@@ -18,8 +18,6 @@ With a kept page, the old run includes the downtime, so only the daemon's start-
 **Cost:** A slew of the system clock by over 1,000 ppm between the runs can count as a step of the servers. Allowing for the kernel's largest
 slew would hide a step of a fifth of that interval.
 
-**Still open:** The page is lost, and during the downtime the system clock follows the servers back, or is set back further. The records
-equal those of an honest restart into a time namespace. A step forward is missed if the two clocks differ, as after a suspend.
+**Later:** That missed a step which the system clock followed. [Its fix](bug-audit-misses-step-at-counter-change.md) trusts `CLOCK_MONOTONIC` alone.
 
-**Test:** `IdentityChangeTest.StepBackAcrossAChangeOfCounterContradictsEarlierAnswers` and `tests/system/test_audit_identity_change.py`, whose
-expected failure is `test_step_back_that_the_system_clock_follows_in_an_unrecorded_downtime`.
+**Test:** `IdentityChangeTest.StepBackAcrossAChangeOfCounterContradictsEarlierAnswers` and `tests/system/test_audit_identity_change.py`.

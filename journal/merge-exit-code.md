@@ -24,6 +24,14 @@ A script that merges a part of a series, or only its finished files, needs `--fr
 
 ## What remains
 
-A file does not record its writer's delay, so it is inferred from the lag of the last watermark. An idle end hides that lag, and inputs of only one of two overlapping writers hide the overlap.
+Each of these has the bytes of a complete copy:
 
-A copy that lacks all files of a restarted writer, and `.NAME.next`, has the bytes of a copy made before the restart. The summary's `closed_ns` says where the series ends.
+| The copy | The complete one |
+| --- | --- |
+| Lacks all files of a restarted writer, and `.NAME.next`. The summary's `closed_ns` says where the series ends. | Was made before the restart |
+| Lacks the last file of a capture that rotates by time | Is of a capture that was stopped there |
+| Lacks a file before the slice, and every event of the next file was as late as its writer's delay permits | Has a writer without a delay. A file does not record the delay, which is inferred from the largest lag of its watermarks. The last watermark alone hid it after an idle end. |
+| Lacks every file of a writer that overlapped another, whose next file precedes the slice | Lacks a file of a writer that had closed by then |
+| Has the files of two cloned volumes, without a common number | Has those of one directory, with a restart |
+
+The reverse holds for an unfinished file of 0.4.0 outside its archive. It has no writer identifier, so it may be [another writer's](bug-merge-joins-another-writer.md), and the archive's end stays an error.

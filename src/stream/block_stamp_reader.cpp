@@ -141,6 +141,22 @@ Result<std::optional<std::int64_t>> BlockStampReader::read_end_time_ns(FileEnd e
   return time_ns;
 }
 
+std::uint64_t BlockStampReader::read_max_watermark_lag_ns() const {
+  InputFile file = get_file().reopen_input();
+  BlockCursor cursor(file, header_, get_ranges());
+  std::uint64_t lag_ns = 0;
+  std::int64_t watermark_ns = stamp_format::kNoTimeNs;
+  while (const std::optional<LocatedBlock> block = cursor.peek_block().value_or(std::nullopt)) {
+    const stamp_format::BlockHeader& header = block->header;
+    watermark_ns = std::max(watermark_ns, header.watermark_ns);
+    if (watermark_ns != stamp_format::kNoTimeNs && watermark_ns < header.totals.max_time_ns) {
+      lag_ns = std::max(lag_ns, get_distance_ns(watermark_ns, header.totals.max_time_ns));
+    }
+    cursor.advance_past(*block);
+  }
+  return lag_ns;
+}
+
 std::optional<std::int64_t> BlockStampReader::find_min_time_ns() const {
   if (totals_.counter_event_count > 0 || get_options().salvages) {
     return std::nullopt;

@@ -27,6 +27,7 @@ class BlockStampReader : public StampReader {
   }
   [[nodiscard]] bool starts_without_time() const override;
   [[nodiscard]] Result<std::optional<std::int64_t>> read_end_time_ns(FileEnd end) const override;
+  [[nodiscard]] std::uint64_t read_max_watermark_lag_ns() const override;
   Result<> seek_slice(std::uint64_t max_bound_ns) override;
   [[nodiscard]] std::optional<std::int64_t> find_min_time_ns() const override;
   Result<bool> read_events(EventBatch& batch, std::size_t byte_count) override;

@@ -41,11 +41,7 @@ std::optional<std::int64_t> find_predecessor_end_ns(const IdentifiedInput& input
     return std::nullopt;
   }
   // The first event can be late by the writer's delay, by which its watermark lags its events.
-  const std::int64_t watermark_ns = input.origin.watermark_ns;
-  const std::int64_t last_ns = find_end_time_ns(input, FileEnd::kLast).value_or(watermark_ns);
-  const std::uint64_t delay_ns = watermark_ns != stamp_format::kNoTimeNs && watermark_ns < last_ns
-                                     ? get_distance_ns(watermark_ns, last_ns)
-                                     : 0;
+  const std::uint64_t delay_ns = input.reader->read_max_watermark_lag_ns();
   return add_saturating(add_saturating(*first_ns, delay_ns), kNeighborMarginNs);
 }
 

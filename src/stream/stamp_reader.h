@@ -77,6 +77,8 @@ class StampReader {
       FileEnd /*end*/) const {
     return std::nullopt;
   }
+  /// Returns the most by which a watermark is below the latest event before it.
+  [[nodiscard]] virtual std::uint64_t read_max_watermark_lag_ns() const { return 0; }
   /// Sets the sort key of the events before a StampWriter's first time. Precedes any seek or read.
   void set_initial_time_ns(std::int64_t time_ns) { initial_time_ns_ = time_ns; }
 

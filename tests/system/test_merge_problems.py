@@ -23,8 +23,13 @@ def get_exit_code(*arguments: object) -> int:
     return run_program("curlewctl", "merge", *arguments).returncode
 
 
-def patch_file(path: Path, series_id: int | None = None, watermark_ns: int | None = None) -> None:
-    """Changes the file's header or that of each block, and their checksums."""
+def patch_file(
+    path: Path,
+    series_id: int | None = None,
+    watermark_ns: int | None = None,
+    last_watermark_ns: int | None = None,
+) -> None:
+    """Changes the file's header, or that of each block or of the last, and their checksums."""
     contents = bytearray(path.read_bytes())
     if series_id is not None:
         struct.pack_into("<Q", contents, 24, series_id)
@@ -35,6 +40,8 @@ def patch_file(path: Path, series_id: int | None = None, watermark_ns: int | Non
     while offset < len(contents):
         if watermark_ns is not None:
             struct.pack_into("<q", contents, offset + 80, watermark_ns)
+        if last_watermark_ns is not None and offset + BLOCK_HEADER_SIZE == len(contents):
+            struct.pack_into("<q", contents, offset + 80, last_watermark_ns)
         contents[offset + 4 : offset + 8] = bytes(4)
         header = contents[offset : offset + BLOCK_HEADER_SIZE]
         checksum = zlib.crc32(header + struct.pack("<QQ", offset, file_checksum))
@@ -124,7 +131,10 @@ def test_series_at_the_root_of_a_volume_continues_that_of_0_6_0(
     assert len(sources) == source_count
 
 
-def test_late_first_event_does_not_limit_a_missing_file(tmp_path: Path) -> None:
+@pytest.mark.parametrize("idle_end_ns", [None, EPOCH_NS + 60 * SECOND_NS])
+def test_late_first_event_does_not_limit_a_missing_file(
+    tmp_path: Path, idle_end_ns: int | None
+) -> None:
     script = f"""
 curlew.StampWriter("feed", max_file_size=50_000).close()
 curlew.StampWriter("feed", max_file_size=50_000).close()
@@ -134,7 +144,7 @@ with curlew.StampWriter("feed", max_file_size=50_000) as delayed:
 """
     run_script(tmp_path, script)
     paths = [tmp_path / f"feed.{number:08}" for number in (1, 2)]  # The first has no events.
-    patch_file(paths[1], watermark_ns=EPOCH_NS + 10 * SECOND_NS)
+    patch_file(paths[1], watermark_ns=EPOCH_NS + 10 * SECOND_NS, last_watermark_ns=idle_end_ns)
     assert get_exit_code(*paths, "--from", EPOCH_NS + 13 * SECOND_NS) == 2
     assert get_exit_code(*paths, "--from", EPOCH_NS + 16 * SECOND_NS) == 0
 
