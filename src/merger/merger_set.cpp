@@ -197,15 +197,25 @@ bool MergerSet::has_copy(std::int64_t slice_index, const RevisionList& list,
 }
 
 Result<> MergerSet::check_data_sizes(std::int64_t slice_index, const StoredRevision& revision) {
+  // Twice the manifest of 4,000 sources. Each host of a fleet checks each slice.
+  constexpr std::uint64_t kMaxVerifiedSize = std::uint64_t{256} << 10;
   for (const SliceData& data : revision.manifest.list_data_files()) {
-    CURLEW_ASSIGN_OR_RETURN(const std::string problem,
-                            download_range({.mergers = {&get_transport(revision.merger_index)},
-                                            .name = get_data_name(slice_index, data),
-                                            .begin_offset = data.size - 1,
-                                            .end_offset = data.size},
-                                           [](stamp_format::Bytes) { return Result<>{}; }));
+    const DownloadRequest request{.mergers = {&get_transport(revision.merger_index)},
+                                  .name = get_data_name(slice_index, data),
+                                  .begin_offset = data.size > kMaxVerifiedSize ? data.size - 1 : 0,
+                                  .end_offset = data.size};
+    std::uint32_t checksum = 0;
+    const auto add_bytes = [&checksum](stamp_format::Bytes bytes) {
+      checksum = libdeflate_crc32(checksum, bytes.data(), bytes.size());
+      return Result<>{};
+    };
+    CURLEW_ASSIGN_OR_RETURN(const std::string problem, download_range(request, add_bytes));
     if (!problem.empty()) {
       return make_failure("{}", problem);
+    }
+    if (request.begin_offset == 0 && checksum != data.checksum) {
+      return make_failure("{} of merger {} has a wrong checksum", request.name,
+                          revision.merger_index);
     }
   }
   return {};

@@ -56,7 +56,8 @@ class MergerSet {
   [[nodiscard]] RevisionList fetch_revisions(std::int64_t slice_index, SliceGrid grid,
                                              SlowMergers slow_mergers = SlowMergers::kAwait);
 
-  /// Fails unless the revision's merger serves the last byte of each of its layers.
+  /// Fails unless the revision's merger serves the last byte of each of its layers. A layer of up
+  /// to 256 KiB must also match its checksum.
   [[nodiscard]] Result<> check_data_sizes(std::int64_t slice_index, const StoredRevision& revision);
 
   /// Returns whether the merger's revision in `list` includes `manifest`, and has its data.

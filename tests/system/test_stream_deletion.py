@@ -1,11 +1,13 @@
 """Neither a merger nor list-merged deletes the only copy of an event."""
 
 import os
+import random
 import subprocess
 from pathlib import Path
 
 import curlew
 import pytest
+from open_bug import expect_open_bug
 from programs import start_program, stop_process, wait_until
 from test_stream_changes import SLICE_NS, DirectoryStream, daemon_host, stream
 
@@ -117,3 +119,33 @@ def test_read_error_does_not_replace_the_only_copy(stream: DirectoryStream) -> N
     stream.start_merger(0)
     wait_until(lambda: "b/late.stamps" in stream.run_follow("--sealed").stdout, "the late event")
     assert stream.read_manifests()[0]["event_count"] == 101
+
+
+@pytest.mark.parametrize("event_count", [100, 100_000])
+def test_file_is_kept_if_every_copy_of_its_slice_has_a_changed_byte(
+    stream: DirectoryStream, event_count: int
+) -> None:
+    generator = random.Random(1)  # Its identifiers do not compress.
+    with curlew.StampWriter(stream.directory / "a/feed.stamps") as writer:
+        for time_ns in range(stream.start_ns + 10**8, stream.start_ns + 10**8 + event_count):
+            writer.append_stamp(curlew.Stamp(time_ns, time_ns, time_ns), generator.getrandbits(64))
+    stream.start_publishers()
+    stream.start_mergers()
+    wait_until(stream.list_merged_files, "the file")
+    for merger in ("merger0", "merger1"):
+        stream.kill_process(merger)
+        for path in list_slice_files(stream, merger, "slice"):
+            contents = bytearray(path.read_bytes())
+            contents[len(contents) // 2] ^= 1
+            path.write_bytes(contents)
+    result = run_deletion(stream)
+    is_kept = result.returncode == 1 and "has a wrong checksum" in result.stderr
+    if event_count == 100:
+        assert is_kept, result
+        return
+    expect_open_bug(
+        result,
+        is_correct=is_kept,
+        has_symptom=result.stdout == "a/feed.stamps\n",
+        journal_file="bug-list-merged-misses-changed-bytes.md",
+    )
