@@ -225,8 +225,14 @@ class BasicPageWriter {
     }
     commit_successor();
     // Readers had answers until `open_counter`, even if that is after `start`.
-    if (has_lead) {
-      record_stall(is_counter_before(start, open_counter) ? open_counter : start);
+    // Without a lead, every commit briefly delays the new answers. That counts if it interrupts
+    // earlier answers or is long, because the segment claims answers from its start.
+    const std::uint64_t stall_counter =
+        is_counter_before(start, open_counter) ? open_counter : start;
+    if (has_lead || (get_newest_segment().span_ticks != 0 &&
+                     (start - previous.start_counter < previous.span_ticks ||
+                      is_counter_before(stall_counter + get_millisecond_ticks(), read_ticks_())))) {
+      record_stall(stall_counter);
     }
     return get_newest_segment();
   }

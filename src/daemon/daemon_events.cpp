@@ -52,8 +52,12 @@ void Daemon::wait_for_events() {
 void Daemon::handle_events() {
   const auto is_ready = [this](std::size_t index) { return poll_entries_[index].revents != 0; };
   if (is_ready(kResume)) {
-    suspend_monitor_.rearm_timer();
-    std::ranges::for_each(outputs_, &Output::handle_clock_step);
+    // After a failure of ppoll(), every descriptor counts as ready.
+    if (const std::size_t step_count = suspend_monitor_.take_step_count(); step_count != 0) {
+      for (const auto& output : outputs_) {
+        output->handle_clock_steps(step_count);
+      }
+    }
   }
   for (std::size_t index = kFirstLink; index < poll_entries_.size(); ++index) {
     if (const int descriptor = poll_entries_[index].fd; descriptor < 0 || is_ready(index)) {

@@ -32,7 +32,7 @@ HistoryOutput::HistoryOutput(const DaemonConfig& config, const HostSettings& set
 void HistoryOutput::handle_publication(const Segment& /*segment*/) {
   recorder_.record_page(counter_.read_ticks());
   record_stalled_commit();
-  if (recorder_.is_ring_half_unwritten()) {
+  if (recorder_.is_ring_half_unwritten() || recorder_.has_unwritten_stall()) {
     flush_blocks();
   }
 }
@@ -62,11 +62,11 @@ bool HistoryOutput::finish_writing(SteadyTime deadline) {
   return storage_.get_worker().wait_until_idle(deadline);
 }
 
-void HistoryOutput::record_clock_sample(bool is_step_reported) {
+void HistoryOutput::record_clock_sample(std::size_t step_count) {
   recorder_.record_max_slew(config_.max_slew_ppm);
   recorder_.record_clock_sample(sample_system_clock([this] { return counter_.read_ticks(); },
                                                     daemon_status_.ticks_per_second),
-                                is_step_reported);
+                                step_count);
 }
 
 void HistoryOutput::record_stalled_commit() {

@@ -30,14 +30,14 @@ class HistoryOutput final : public Output {
   void handle_alarm(const Alarm& alarm) override;
   void handle_status(const HostStatus& status, CounterTicks now) override;
   /// The periodic samples miss a step that is undone within a second.
-  void handle_clock_step() override { record_clock_sample(true); }
+  void handle_clock_steps(std::size_t step_count) override { record_clock_sample(step_count); }
   void handle_missing_page(const CounterRange& range) override {
     recorder_.record_stalled_commit(range);
   }
   bool finish_writing(SteadyTime deadline) override;
 
  private:
-  void record_clock_sample(bool is_step_reported = false);
+  void record_clock_sample(std::size_t step_count = 0);
   void record_stalled_commit();
   [[nodiscard]] std::vector<std::string> get_addresses() const;
   void write_ended_page(const EndedPage& ended_page);

@@ -18,8 +18,8 @@ class Output : public HostObserver {
   /// Called about once a second and after each change of state.
   virtual void handle_status(const HostStatus& status, CounterTicks now) = 0;
 
-  /// Called as soon as the kernel reports that the system clock was set.
-  virtual void handle_clock_step() {}
+  /// Called as soon as the kernel reports that the system clock was set, `step_count` times.
+  virtual void handle_clock_steps(std::size_t /*step_count*/) {}
 
   /// Called when the clock page is restored. It may have been missing throughout `range`.
   virtual void handle_missing_page(const CounterRange& /*range*/) {}

@@ -1,5 +1,6 @@
 #include "daemon/suspend_monitor.h"
 
+#include <poll.h>
 #include <sys/timerfd.h>
 
 #include <algorithm>
@@ -8,6 +9,7 @@
 #include "client/clock_sample.h"
 #include "client/page_reader.h"
 #include "client/time_namespace.h"
+#include "common/text.h"
 #include "daemon/descriptor_store.h"
 
 namespace curlew {
@@ -25,6 +27,20 @@ FileDescriptor open_step_timer() {
   return timer;
 }
 
+/// The kernel counts each step as a tick. A read() of a cancelled timer does not return the count.
+std::optional<std::size_t> read_tick_count(const FileDescriptor& timer) {
+  constexpr std::string_view kPrefix = "ticks:";
+  constexpr std::size_t kMaxFileSize = 4096;
+  const std::string text =
+      read_text_file(fmt::format("/proc/self/fdinfo/{}", timer.get()), kMaxFileSize).value_or("");
+  for (const std::string_view line : split_lines(text)) {
+    if (line.starts_with(kPrefix)) {
+      return parse_integer<std::size_t>(trim_whitespace(line.substr(kPrefix.size())));
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 SuspendMonitor::SuspendMonitor(std::function<Duration()> read_total_duration, ClockPage& page,
@@ -39,7 +55,14 @@ SuspendMonitor::SuspendMonitor(std::function<Duration()> read_total_duration, Cl
   }
 }
 
-void SuspendMonitor::rearm_timer() { arm_step_timer(timer_.get()); }
+std::size_t SuspendMonitor::take_step_count() {
+  if (pollfd entry{.fd = timer_.get(), .events = POLLIN}; ::poll(&entry, 1, 0) != 1) {
+    return 0;
+  }
+  const std::size_t step_count = std::max<std::size_t>(read_tick_count(timer_).value_or(1), 1);
+  arm_step_timer(timer_.get());
+  return step_count;
+}
 
 void SuspendMonitor::check_suspension(CounterTicks now,
                                       const std::function<void(const Suspension&)>& end_answers) {

@@ -24,9 +24,10 @@ class SuspendMonitor {
   SuspendMonitor(std::function<Duration()> read_total_duration, ClockPage& page,
                  bool is_same_counter, CounterTicks now);
 
-  /// Becomes readable when the machine resumes or the system clock is set, until rearm_timer().
+  /// Becomes readable when the machine resumes or the system clock is set, until take_step_count().
   [[nodiscard]] int get_descriptor() const { return timer_.get(); }
-  void rearm_timer();
+  /// Returns how often that has happened, and rearms the timer. Without /proc, at most 1.
+  [[nodiscard]] std::size_t take_step_count();
 
   /// After a suspend, calls `end_answers`, and then lets readers accept the new total. `now` is a
   /// counter value just read.

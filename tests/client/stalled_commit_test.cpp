@@ -86,6 +86,19 @@ TEST_F(StalledCommitTest, ReportsOnlyAStallThatReadersNotice) {
   expect_unanswered_until_now();
 }
 
+TEST_F(StalledCommitTest, ReportsALongStallOfTheFirstAnswerAfterAnOutage) {
+  stall_ticks = 1000;
+  writer->publish_unsynchronized();
+  publish_time();
+  EXPECT_EQ(writer->take_stalled_commit(), std::nullopt);
+  writer->publish_unsynchronized();
+  stall_ticks = 100 * kMillisecondTicks;
+  publish_time();
+  EXPECT_EQ(writer->take_stalled_commit(), (CounterRange{counter - stall_ticks, counter}));
+  EXPECT_TRUE(read_page_at(*page, counter - 1).has_time());
+  EXPECT_FALSE(read_page_at(*open_page, counter - 1).has_time());
+}
+
 TEST_F(StalledCommitTest, PreemptionBeforeTheCommitCostsNoAnswer) {
   preemption_ticks = 10 * kMillisecondTicks;
   stall_ticks = 1000;

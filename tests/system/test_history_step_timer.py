@@ -1,7 +1,9 @@
 """Tests that a step of the system clock during a restart reaches the history."""
 
 import ctypes
+import fcntl
 import os
+import re
 import socket
 import struct
 import time
@@ -11,14 +13,14 @@ import pytest
 from curlew_daemon import Host, start_local_servers
 from programs import build_command, run_program, start_program
 
+TFD_IOC_SET_TICKS = 0x40085400
 # The shell's process ID becomes that of the daemon. $0 is the stored descriptor.
 PASS_TIMER = 'exec 3<&"$0"; LISTEN_PID=$$ LISTEN_FDS=1 LISTEN_FDNAMES=step-timer exec "$@"'
 
 
-@pytest.mark.parametrize("is_stepped", [False, True])
-def test_stored_timer_reports_an_undone_step_in_a_downtime(
-    tmp_path: Path, is_stepped: bool
-) -> None:
+@pytest.mark.parametrize("step_count", [0, 1, 2])
+def test_stored_timer_reports_an_undone_step_in_a_downtime(tmp_path: Path, step_count: int) -> None:
+    is_stepped = step_count > 0
     with (
         start_local_servers(3) as addresses,
         socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as manager,
@@ -36,7 +38,12 @@ def test_stored_timer_reports_an_undone_step_in_a_downtime(
             time.sleep(1.5)
             daemon.terminate()
             daemon.wait(60)
-        if is_stepped:
+        if step_count == 2:
+            try:
+                fcntl.ioctl(timer, TFD_IOC_SET_TICKS, struct.pack("Q", step_count))
+            except OSError as error:
+                pytest.skip(f"the kernel cannot set a timer's ticks: {error}")
+        elif is_stepped:
             # An expiry makes the timer readable, as a step does.
             expiry = struct.pack("4q", 0, 0, 0, 1)
             assert ctypes.CDLL(None).timerfd_settime(timer, 0, expiry, None) == 0
@@ -53,3 +60,7 @@ def test_stored_timer_reports_an_undone_step_in_a_downtime(
         "curlewctl", "restamp", "--state-dir", host.state_directory, "-", input=text
     )
     assert ("unknown" in result.stdout, "set and set back" in result.stderr) == (is_stepped,) * 2
+    history = b"".join(path.read_bytes() for path in host.state_directory.glob("history/*"))
+    # A sample has 32 bytes, and its third field is a system time near `event_time_ns`.
+    sample = b"(.{23}" + re.escape(struct.pack("<q", event_time_ns)[7:]) + b".{8})"
+    assert bool(re.search(sample + b"\\1\\1", history, re.DOTALL)) == (step_count == 2)
