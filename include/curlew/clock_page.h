@@ -89,8 +89,20 @@ struct LocationRecord {
   return *reinterpret_cast<const LocationRecord*>(&get_suspend_record(page) + 1);
 }
 
-inline constexpr std::size_t kClockPageFileSize =
-    sizeof(ClockPage) + sizeof(VmClockRecord) + sizeof(SuspendRecord) + sizeof(LocationRecord);
+/// The operator's last consent to a backward jump, which also ends the order with older files.
+struct ConsentRecord {
+  std::uint64_t counter_key = 0;  ///< Of the page at that time; 0 if there was no consent.
+  std::uint64_t counter = 0;
+};
+
+/// As get_suspend_record().
+[[nodiscard]] inline const ConsentRecord& get_consent_record(const ClockPage& page) noexcept {
+  return *reinterpret_cast<const ConsentRecord*>(&get_location_record(page) + 1);
+}
+
+inline constexpr std::size_t kClockPageFileSize = sizeof(ClockPage) + sizeof(VmClockRecord) +
+                                                  sizeof(SuspendRecord) + sizeof(LocationRecord) +
+                                                  sizeof(ConsentRecord);
 
 /// A running writer replaces an answering segment within 1.5 s, which is sooner than this at up to
 /// 5.7 GHz. No writer may be watching for a suspend under an older segment.

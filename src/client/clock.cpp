@@ -95,20 +95,25 @@ class __attribute__((visibility("hidden"))) Clock::Attachments : public PageIden
                               : curlew::find_recorded_span(kBlankPage, counter);
   }
 
-  /// Returns whether a conversion should look for the page file again.
-  [[nodiscard]] bool needs_retry(bool has_answer) const {
+  /// Returns `convert()`. If that lacks an answer, or the page its VMClock, it looks for the page
+  /// file again, and repeats the call if this or another thread has attached one.
+  auto convert_with_retry(const Clock& clock, const auto& convert, const auto& has_answer) const {
     const PageAttachment* current = get_current();
-    return !has_answer || (current != nullptr && current->lacks_vmclock());
+    auto result = convert();
+    if ((!has_answer(result) || (current != nullptr && current->lacks_vmclock())) &&
+        (clock.retry_attachment() || get_current() != current)) [[unlikely]] {
+      result = convert();
+    }
+    return result;
   }
 
-  /// Returns true to one caller in each retry interval.
-  bool claim_retry() {
-    const std::int64_t now_ns = read_posix_clock_ns(CLOCK_MONOTONIC);
-    std::int64_t last_ns = last_retry_ns_.load(std::memory_order_relaxed);
+  /// Only a finished attempt starts the retry interval, so no thread goes without a page that
+  /// another is still attaching.
+  [[nodiscard]] bool is_retry_due() const {
     // Entering a time namespace can move CLOCK_MONOTONIC backward.
-    return std::abs(now_ns - last_ns) >= kRetryIntervalNs &&
-           last_retry_ns_.compare_exchange_strong(last_ns, now_ns, std::memory_order_relaxed);
+    return std::abs(read_posix_clock_ns(CLOCK_MONOTONIC) - last_retry_ns_) >= kRetryIntervalNs;
   }
+  void record_retry(std::int64_t start_ns) { last_retry_ns_ = start_ns; }
 
   PageState attach_page() {
     ReadOnlyMapping mapping = map_read_only(page_path_);
@@ -243,11 +248,21 @@ void Clock::store_current_page() const noexcept {
 }
 
 bool Clock::retry_attachment() const noexcept {
-  try {
-    return get_attachments().claim_retry() && attach_page() == PageState::kAttached;
-  } catch (const std::bad_alloc&) {
+  // A signal handler may read the clock during the attempt, which allocates.
+  [[gnu::tls_model("initial-exec")]] static constinit thread_local bool is_retrying = false;
+  if (!get_attachments().is_retry_due() || std::exchange(is_retrying, true)) {
     return false;
   }
+  const std::int64_t start_ns = read_posix_clock_ns(CLOCK_MONOTONIC);
+  bool is_attached = false;
+  try {
+    is_attached = attach_page() == PageState::kAttached;
+  } catch (const std::bad_alloc&) {
+    is_attached = false;
+  }
+  get_attachments().record_retry(start_ns);
+  is_retrying = false;
+  return is_attached;
 }
 
 Reading Clock::read() const noexcept {
@@ -292,9 +307,12 @@ Reading Clock::read() const noexcept {
 }
 
 std::uint64_t Clock::read_counter() const noexcept {
-  return is_usable(get_attachments().get_current()) || retry_attachment()
-             ? get_attachments().get_current()->counter.read_ticks()
-             : 0;
+  const PageAttachment* current = get_attachments().get_current();
+  if (!is_usable(current)) [[unlikely]] {
+    retry_attachment();
+    current = get_attachments().get_current();
+  }
+  return is_usable(current) ? current->counter.read_ticks() : 0;
 }
 
 std::optional<CounterKind> Clock::get_counter_kind() const noexcept {
@@ -307,18 +325,15 @@ Reading Clock::convert_counter(std::uint64_t counter) const noexcept {
   const auto convert = [&] {
     return convert_past_counter(get_attachments().get_usable_page(counter), counter);
   };
-  const Reading reading = convert();
-  return get_attachments().needs_retry(reading.has_time()) && retry_attachment() ? convert()
-                                                                                 : reading;
+  return get_attachments().convert_with_retry(
+      *this, convert, [](const Reading& reading) { return reading.has_time(); });
 }
 
 RecordedSpan Clock::find_recorded_span(std::uint64_t counter) const noexcept {
   const auto find_span = [&] { return get_attachments().find_recorded_span(counter); };
-  const RecordedSpan span = find_span();
-  return get_attachments().needs_retry(span.evaluate_counter(counter).has_answer()) &&
-                 retry_attachment()
-             ? find_span()
-             : span;
+  return get_attachments().convert_with_retry(
+      *this, find_span,
+      [counter](const RecordedSpan& span) { return span.evaluate_counter(counter).has_answer(); });
 }
 
 std::size_t Clock::convert_counters(std::span<const std::uint64_t> counters,
@@ -328,10 +343,8 @@ std::size_t Clock::convert_counters(std::span<const std::uint64_t> counters,
     return convert_past_counters(get_attachments().get_usable_page(), counters, stamps.data(),
                                  statuses.data());
   };
-  const std::size_t unanswered_count = convert();
-  return get_attachments().needs_retry(unanswered_count == 0) && retry_attachment()
-             ? convert()
-             : unanswered_count;
+  return get_attachments().convert_with_retry(
+      *this, convert, [](std::size_t unanswered_count) { return unanswered_count == 0; });
 }
 
 }  // namespace curlew

@@ -100,6 +100,12 @@ std::optional<EvidenceLimit> PageAttachment::find_evidence_limit(
 
 bool PageAttachment::is_safe_successor(const PageAttachment& successor) const {
   const ClockPage& old_page = get_page();
+  if (const ConsentRecord& consent = get_consent_record(successor.get_page());
+      has_writer_exited(old_page) && SharedMemory::load(consent.counter_key) == counter_key &&
+      is_counter_before(SharedMemory::load(old_page.publish_counter),
+                        SharedMemory::load(consent.counter))) {
+    return true;
+  }
   const Segment& last_segment = old_page.get_segment(SharedMemory::load(old_page.head) / 2);
   const Reading reading = successor.read_time();
   std::uint64_t end_counter = counter.read_ticks();

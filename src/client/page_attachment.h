@@ -73,8 +73,8 @@ struct PageAttachment {
   [[nodiscard]] std::optional<EvidenceLimit> find_evidence_limit(
       std::optional<std::uint64_t> max_counter = std::nullopt) const;
 
-  /// Returns whether a reader that moves to the new file `successor` keeps its time monotonic. The
-  /// writer of a new file does not know what the deleted one served.
+  /// Returns whether a reader that moves to the new file `successor` keeps its time monotonic,
+  /// or has the consent not to. The writer of a new file does not know what the deleted one served.
   [[nodiscard]] bool is_safe_successor(const PageAttachment& successor) const;
 
   /// Also true if the file has moved behind the mount through which `path` names it.

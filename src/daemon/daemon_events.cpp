@@ -105,12 +105,14 @@ void Daemon::handle_signals() {
     const std::string sender =
         fmt::format("user ID {} (process {})", signal->ssi_uid, signal->ssi_pid);
     const CounterTicks now = read_event_counter();
-    if (page_time_ns_ > 0 && host_->get_status(now).limit == ServiceLimit::kBehindServedTime) {
-      if (const Result<> reserved = page_.reserve_file(); !reserved) {
+    if (host_->get_status(now).limit == ServiceLimit::kBehindServedTime) {
+      if (const Result<> reserved = page_time_ns_ > 0 ? page_.reserve_file() : Result<>{};
+          !reserved) {
         log_.write_line(LogLevel::kWarn, "refused the consent of {} to a backward jump: {}", sender,
                         reserved.error().message);
         continue;
       }
+      page_.record_consent(now);
     }
     const bool has_effect = host_->accept_time_jump(sender, now);
     log_.write_line(LogLevel::kWarn, "{} consented to a time jump{}", sender,

@@ -230,6 +230,12 @@ Result<> PublishedPage::reserve_file() {
   return {};
 }
 
+void PublishedPage::record_consent(std::uint64_t now) {
+  auto& record = const_cast<ConsentRecord&>(get_consent_record(get_page()));
+  SharedMemory::store(record.counter, now);
+  SharedMemory::store(record.counter_key, get_page().counter_key);
+}
+
 Result<> PublishedPage::claim_file(PageWriter& writer) {
   // The previous daemon may have been killed between a consent and the rename of its reserved file.
   if (std::error_code error; !ownership && has_forgotten_served_time(writer) &&

@@ -50,6 +50,10 @@ struct PublishedPage {
   /// Allocates the file for the next replacement, which a full file system then cannot prevent.
   [[nodiscard]] Result<> reserve_file();
 
+  /// Call before a consent to a backward jump. Readers of a page that an earlier daemon left, and
+  /// that was then deleted, learn of it only here.
+  void record_consent(std::uint64_t now);
+
   /// Shows readers that the calling thread writes the page, until it exits or destroys this object.
   /// First replaces a deleted file with a copy at the same address, to which readers move.
   /// `writer` is the page's writer. A thread owns one page at a time.

@@ -76,6 +76,7 @@ void visit_tagged_fields(MaybeConst<Calibration> auto& calibration, auto&& visit
   visitor(6, calibration.disputed_jump);
   visitor(7, calibration.route_floors);
   visitor(8, calibration.epochs);
+  visitor(9, calibration.distrusted_servers);
 }
 
 namespace {
@@ -162,6 +163,20 @@ Calibration read_fields(ByteReader& reader, std::uint32_t version) {
 }
 
 }  // namespace
+
+std::vector<SavedServer> select_distrusted_servers(const std::vector<SavedServer>& servers) {
+  std::vector<SavedServer> distrusted_servers;
+  for (const SavedServer& server : servers) {
+    if (server.declaration_state != DeclarationState::kTrusted) {
+      distrusted_servers.push_back({.identity = {.name = server.identity.name,
+                                                 .source_address = server.identity.source_address,
+                                                 .address = server.identity.address},
+                                    .min_delays = server.min_delays,
+                                    .declaration_state = server.declaration_state});
+    }
+  }
+  return distrusted_servers;
+}
 
 void encode_calibration(const Calibration& calibration, Bytes& output, const Estimator* estimator) {
   output.clear();

@@ -89,6 +89,8 @@ struct Calibration {
   CounterTime saved_counter;
   /// By the server index of `estimator_state`.
   std::vector<SavedServer> servers;
+  /// Suspect or disproved declarations that `servers` lacks; see select_distrusted_servers().
+  std::vector<SavedServer> distrusted_servers;
   std::uint8_t tolerated_liar_count = 0;
   /// Unset in version 1.
   std::optional<OscillatorEnvelope> envelope;
@@ -122,16 +124,16 @@ struct Calibration {
   Bytes estimator_state;
   /// Of the file that was read. The encoder always writes kCalibrationVersion.
   std::uint32_t format_version = kCalibrationVersion;
-
-  // Only CeilingFile sets the rest, and no file stores it.
-
   /// Whether `estimator_state` is from an earlier save, whose counter values and bound are invalid.
+  /// Only CeilingFile sets it, and no file stores it.
   bool has_outdated_state = false;
-  /// The declarations that were suspect or disproved at this save, if `servers` is older.
-  std::vector<SavedServer> distrusted_servers;
 
   bool operator==(const Calibration&) const = default;
 };
+
+/// Returns the fields by which a later start recognizes each declaration that is not trusted.
+[[nodiscard]] std::vector<SavedServer> select_distrusted_servers(
+    const std::vector<SavedServer>& servers);
 
 /// Replaces the contents of `output`, reusing its capacity. If `estimator` is set, it writes its
 /// state directly to `output`, in place of `calibration.estimator_state`.

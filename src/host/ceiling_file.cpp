@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <iterator>
 #include <optional>
 #include <tuple>
 #include <utility>
@@ -61,21 +62,6 @@ void complete_slot(Calibration& slot, const Calibration& older) {
   }
 }
 
-/// Returns the fields by which a later start recognizes each declaration that is not trusted.
-std::vector<SavedServer> select_distrusted_servers(const std::vector<SavedServer>& servers) {
-  std::vector<SavedServer> distrusted_servers;
-  for (const SavedServer& server : servers) {
-    if (server.declaration_state != DeclarationState::kTrusted) {
-      distrusted_servers.push_back({.identity = {.name = server.identity.name,
-                                                 .source_address = server.identity.source_address,
-                                                 .address = server.identity.address},
-                                    .min_delays = server.min_delays,
-                                    .declaration_state = server.declaration_state});
-    }
-  }
-  return distrusted_servers;
-}
-
 /// Sequence numbers order only what follows one calibration, because a rollback or a replaced
 /// directory repeats them.
 bool is_newer_slot(const Slot& candidate, const Slot& newest) {
@@ -119,7 +105,6 @@ Result<> CeilingFile::load_slots(std::vector<Calibration>& generations) {
   }
   if (newest && is_slot_newest) {
     Calibration& record = newest->record;
-    record.distrusted_servers = std::exchange(record.servers, {});
     if (!generations.empty()) {
       complete_slot(record, generations.front());
     }
@@ -154,7 +139,8 @@ void CeilingFile::reuse_blocks_of(const std::string& spare_name) {
 Result<> CeilingFile::save_ceiling(ByteView encoded_calibration) {
   CURLEW_RETURN_IF_ERROR(reserve_slots());
   CURLEW_ASSIGN_OR_RETURN(Calibration calibration, decode_calibration(encoded_calibration));
-  calibration.servers = select_distrusted_servers(calibration.servers);
+  std::ranges::move(select_distrusted_servers(std::exchange(calibration.servers, {})),
+                    std::back_inserter(calibration.distrusted_servers));
   calibration.estimator_state.clear();
   calibration.envelope.reset();
   Bytes record;

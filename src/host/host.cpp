@@ -28,7 +28,9 @@ std::vector<SavedServer> get_known_servers(const HostSettings& settings, const R
   if (plan.calibration != nullptr) {
     std::ranges::copy(plan.calibration->distrusted_servers, std::back_inserter(servers));
   }
-  std::ranges::move(read_distrust_record(settings).servers, std::back_inserter(servers));
+  const Calibration record = read_distrust_record(settings);
+  std::ranges::copy(record.servers, std::back_inserter(servers));
+  std::ranges::copy(record.distrusted_servers, std::back_inserter(servers));
   return servers;
 }
 
@@ -168,7 +170,9 @@ bool Host::has_outdated_page(const HostSettings& host_settings) {
   std::ignore = identities.assign_servers(settings.make_identities(), settings.tolerated_liars);
   ServerSet servers(settings, record->servers);
   servers.set_identities(identities.get_servers());
-  const BoundAssumptions current = State::make_assumptions(settings, servers, identities);
+  BoundAssumptions current = State::make_assumptions(settings, servers, identities);
+  // If at most as many of a longer list lie, the page's proof still holds.
+  current.servers.resize(std::min(current.servers.size(), record->servers.size()));
   return !record->has_same_settings(current) || !record->has_same_machines(current);
 }
 

@@ -11,6 +11,7 @@ void Host::State::record_distrust() {
   is_contradiction_recorded = timekeeper.is_contradicted();
   Calibration record;
   record.servers = servers.save_servers(identities.get_servers());
+  record.distrusted_servers = servers.list_former_distrust();
   record.epochs = recorded_epochs = timekeeper.get_epochs();
   record.leap_state = timekeeper.get_leap_state();
   record.is_contradicted = timekeeper.is_contradicted();
@@ -55,6 +56,7 @@ bool Host::State::start_save() {
   const UnixTime previous_ceiling = calibration.ceiling;
   if (actions.needs_save_contents()) {
     get_assumptions().store_record(calibration);
+    calibration.distrusted_servers = servers.list_former_distrust();
     const std::vector<SourceDiagnostics> sources = timekeeper.get_sources();
     for (std::size_t index = 0; index < sources.size(); ++index) {
       const SourceVerdict verdict = sources[index].verdict;

@@ -212,6 +212,7 @@ void JumpGuard::accept_backward_jump(const TimeAnchor& estimate) {
   record_answer(estimate);
   // The next save lowers the file's ceiling, and the page's limit must fall before that.
   durable_ceiling_ = std::min(durable_ceiling_, ceiling_);
+  saved_ceiling_ = std::min(saved_ceiling_, ceiling_);
   inherited_ceiling_ = std::max(estimate.time - kCeilingLead, UnixTime{});
 }
 

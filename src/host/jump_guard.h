@@ -37,7 +37,8 @@ class JumpGuard {
 
   /// Records that the last save, which has `ceiling`, is durable.
   void record_durable_ceiling(UnixTime ceiling) {
-    durable_ceiling_ = ceiling;
+    // A consent may have lowered the ceiling during that save.
+    durable_ceiling_ = std::min(ceiling, saved_ceiling_);
     durable_anchor_ = saved_anchor_;
   }
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <iterator>
 
 #include "host/advertised_error.h"
 
@@ -78,12 +79,15 @@ auto find_old_server(std::vector<ServerState>& old_servers, const ServerSettings
   });
 }
 
+bool has_same_path(const SavedServer& saved, const ServerState& server) {
+  return !server.address.empty() && saved.identity.address == server.address &&
+         saved.identity.source_address == server.settings.source_address;
+}
+
 /// Returns whether both declare the same delays, under one name or for one path.
 bool has_same_declaration(const SavedServer& saved, const ServerState& server) {
-  const bool is_same_path = !server.address.empty() && saved.identity.address == server.address &&
-                            saved.identity.source_address == server.settings.source_address;
   return saved.min_delays == server.settings.min_delays &&
-         (saved.identity.name == server.settings.name || is_same_path);
+         (saved.identity.name == server.settings.name || has_same_path(saved, server));
 }
 
 void fill_ptp_status(const ServerState& server, CounterTime now, ServerStatus& status) {
@@ -115,6 +119,7 @@ ServerSet::ServerSet(const HostSettings& settings, std::vector<SavedServer> save
 }
 
 bool ServerSet::reconfigure(const HostSettings& settings, std::vector<SavedServer> saved_servers) {
+  std::ranges::move(list_former_distrust(), std::back_inserter(saved_servers));
   std::vector<ServerState> old_servers = std::exchange(servers_, {});
   saved_servers_ = std::move(saved_servers);
   servers_.reserve(settings.servers.size());
@@ -269,6 +274,20 @@ std::vector<SavedServer> ServerSet::save_servers(std::span<const ServerIdentity>
                              .terms = server.settings.terms});
   }
   return saved_servers;
+}
+
+std::vector<SavedServer> ServerSet::list_former_distrust() const {
+  std::vector<SavedServer> former_servers;
+  for (SavedServer& saved : select_distrusted_servers(saved_servers_)) {
+    // Another machine may get the name.
+    saved.identity.name.clear();
+    if (!saved.identity.address.empty() && former_servers.size() < kMaxServerCount &&
+        std::ranges::none_of(servers_, std::bind_front(has_same_path, std::cref(saved))) &&
+        std::ranges::count(former_servers, saved) == 0) {
+      former_servers.push_back(std::move(saved));
+    }
+  }
+  return former_servers;
 }
 
 void ServerSet::restore_disproof(ServerState& server) const {

@@ -172,6 +172,8 @@ class ServerSet {
 
   [[nodiscard]] std::vector<SavedServer> save_servers(
       std::span<const ServerIdentity> identities) const;
+  /// Returns the distrusted declarations of the paths that were removed last.
+  [[nodiscard]] std::vector<SavedServer> list_former_distrust() const;
 
   /// Call every few seconds with the estimator's `sources`.
   void review_verdicts(std::span<const SourceDiagnostics> sources, CounterTime now);

@@ -93,8 +93,9 @@ void Timekeeper::record_durable_ceiling(UnixTime ceiling) {
     schedule_update({});
   }
   jump_guard_.record_durable_ceiling(ceiling);
-  if (jump_guard_.get_answer_ceiling() && is_serving_inherited_segment()) {
-    publisher_.extend_segment(leap_tracker_.to_utc(ceiling));
+  if (const std::optional<UnixTime> answer_ceiling = jump_guard_.get_answer_ceiling();
+      answer_ceiling && is_serving_inherited_segment()) {
+    publisher_.extend_segment(leap_tracker_.to_utc(*answer_ceiling));
     if (const Segment& segment = publisher_.get_segment();
         unattended_page_ && unattended_page_->segment.start_counter == segment.start_counter &&
         unattended_page_->segment.span_ticks < segment.span_ticks) {

@@ -2,10 +2,12 @@
 
 #include <gtest/gtest.h>
 
+#include <atomic>
 #include <chrono>
 #include <cstring>
 #include <set>
 #include <thread>
+#include <vector>
 
 #include "bench/emulation/counter_table.h"
 #include "support/temporary_directory.h"
@@ -70,6 +72,32 @@ TEST_F(ClockTest, AttachedReaderFindsAReplacementAfterOneRetryInterval) {
   ASSERT_TRUE(wait_for_time(Clock(path)));
   std::this_thread::sleep_for(std::chrono::milliseconds{2});
   EXPECT_TRUE(clock.now());
+}
+
+TEST_F(ClockTest, EveryThreadFindsAReplacementAtItsFirstRead) {
+  constexpr int kThreadCount = 4;
+  for (int trial = 0; trial < 30; ++trial) {
+    std::filesystem::remove(path / kClockPageFileName);
+    const Clock clock(path);
+    TestPage page(path);
+    const Clock other_clock(path);
+    while (!other_clock.now()) {
+      page.publish_time();
+    }
+    std::atomic<int> ready_count = 0;
+    std::atomic<int> unattached_count = 0;
+    std::vector<std::jthread> threads(kThreadCount);
+    for (std::jthread& thread : threads) {
+      thread = std::jthread([&] {
+        for (++ready_count; ready_count < kThreadCount;) {
+          std::this_thread::yield();
+        }
+        unattached_count += clock.read_counter() == 0 ? 1 : 0;
+      });
+    }
+    threads.clear();
+    ASSERT_EQ(unattached_count, 0) << trial;
+  }
 }
 
 TEST_F(ClockTest, PagesThatReuseAnInodeHaveDifferentIdentifiers) {

@@ -131,28 +131,5 @@ TEST_F(JumpInvariantTest, SlotKeepsABackwardConsentAfterARebootWithAFullDisk) {
   EXPECT_LT(run_until_answer(), 2s);
 }
 
-TEST_F(JumpInvariantTest, SlotKeepsTheDistrustOfDeclarationsThroughAReboot) {
-  kill_host();
-  set_one_way_delay(400us);
-  for (ServerSettings& server : settings.servers) {
-    server.min_delays = {380us, 380us};
-  }
-  synchronize_host();
-  disk.set_fault_mode(sim::DiskFaultMode::kFull);
-  expected_error.reset();
-  for (TestServer& server : servers) {
-    server.forward_delay = 100us;
-    server.reverse_delay = 700us;
-  }
-  run_for(1min);
-  ASSERT_TRUE(is_alarm_active(AlarmKind::kDeclarationDisproved));
-  expected_error = 0s;
-  for (int boot_index = 0; boot_index < 2; ++boot_index) {
-    reboot_machine(1min);
-    synchronize_host();
-    EXPECT_TRUE(is_alarm_active(AlarmKind::kDeclarationDisproved));
-  }
-}
-
 }  // namespace
 }  // namespace curlew

@@ -44,6 +44,18 @@ TEST_F(JumpInvariantTest, AllowanceOfTheSystemClockEndsAtTheFirstAnswer) {
   expect_limit(ServiceLimit::kForwardJump);
 }
 
+TEST(JumpGuardTest, SaveInProgressDoesNotUndoTheLowerCeilingOfAConsent) {
+  const UnixTime time{1'800'000'000s};
+  JumpGuard guard;
+  guard.record_answer({CounterTime{1s}, time});
+  Calibration calibration;
+  guard.save_state(calibration, CounterTime{1s});
+  guard.accept_backward_jump({CounterTime{2s}, time - 1h});
+  guard.record_durable_ceiling(calibration.ceiling);
+  EXPECT_EQ(guard.get_answer_ceiling(), time - 1h + kCeilingLead);
+  EXPECT_TRUE(guard.take_save_request());
+}
+
 TEST(JumpGuardTest, AllowanceSavedByRelease040IsNotTakenForServedTime) {
   constexpr UnixTime kServedTime{1'800'000'000s};
   constexpr CounterTime kNow{100s};

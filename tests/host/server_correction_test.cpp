@@ -274,6 +274,7 @@ TEST_P(ServerCorrectionTest, BoundWidensOnceToWhatTheRemainingServersProve) {
   // The remaining servers prove 235 us, which limits the rate to 9.7 ppm, plus 0.1 ppm/s.
   EXPECT_GT(read_clock().get_bound_ns(), 235'000);
   EXPECT_LT(read_clock().get_bound_ns(), 235'000 + (10'000 + 50 * age_s) * age_s);
+  EXPECT_LT(read_clock().get_bound_ns(), 350'000);
 }
 
 TEST_P(ServerCorrectionTest, ErrorOfAThirdLiarEndsAfterAnOutageOfTheHonestServers) {

@@ -11,7 +11,6 @@ import curlew
 import pytest
 from curlew_daemon import Host, start_with_injection
 from namespaces import requires_mount_namespace
-from open_bug import expect_open_bug
 from programs import build_command, start_program, wait_until
 from scripted_server import get_addresses, start_scripted_servers
 
@@ -25,6 +24,7 @@ def test_backward_consent_moves_readers_to_a_new_page_file(tmp_path: Path, delet
         with contextlib.ExitStack() as stack:
             daemon = stack.enter_context(host.start_daemon())
             stamp_before = wait_until(clock.now, "an answer")
+            inode_before = page_path.stat().st_ino
             for server in servers:
                 server.offset_ns = -3600 * 10**9
             host.wait_for_status(limit="behind_served_time")
@@ -40,19 +40,13 @@ def test_backward_consent_moves_readers_to_a_new_page_file(tmp_path: Path, delet
             # A reader looks for a new file every 250 ms.
             time.sleep(0.3)
             assert clock.now() is None
-            inode_before = page_path.stat().st_ino
+            # A page that has never answered needs no successor.
+            if deletion != "between_daemons":
+                inode_before = page_path.stat().st_ino
             assert host.run_control("accept-jump").returncode == 0
             host.wait_for_rate()
             time.sleep(0.3)
             stamp = clock.now()
-            if deletion == "between_daemons":
-                assert curlew.Clock(host.runtime_directory).now(), "a new reader gets answers"
-                expect_open_bug(
-                    stamp,
-                    is_correct=stamp is not None,
-                    has_symptom=stamp is None,
-                    journal_file="journal/bug-consent-misses-readers.md",
-                )
             assert stamp is not None
             assert stamp.time_ns < stamp_before.time_ns
             assert page_path.stat().st_ino != inode_before

@@ -14,7 +14,6 @@ import curlew
 import pytest
 from curlew_daemon import Host, clear_fault, start_local_servers
 from namespaces import requires_mount_namespace, wrap_in_mounts
-from open_bug import expect_open_bug
 from programs import build_command, run_program, start_program, wait_until
 from scripted_server import ScriptedServer, get_addresses, start_scripted_servers
 
@@ -149,13 +148,7 @@ def test_stalled_load_keeps_the_answers_after_a_harmless_change(
             file.write(f'\n[[server]]\naddress = "{added_addresses[0]}"\n')
         with host.start_daemon():
             time.sleep(8)
-            reading = clock.now()
-    expect_open_bug(
-        reading,
-        is_correct=reading is not None,
-        has_symptom=reading is None,
-        journal_file="journal/bug-stalled-start-keeps-replaced-servers.md",
-    )
+            assert clock.now()
 
 
 @pytest.mark.parametrize("has_calibration", [True, False])

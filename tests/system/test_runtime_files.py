@@ -138,13 +138,16 @@ def test_page_outlasts_a_lost_calibration_only_under_the_same_settings(
     with host.start_daemon() as daemon:
         host.wait_for_status(process_id=daemon.pid)
         wait_until(lambda: host.query_json("status")["uptime_ns"] > 2.5e9, "the withdrawal")
+        before_ns = time.time_ns()
         stamp, inherited = clock.now(), inherited_clock.now()
+        after_ns = time.time_ns()
     assert inherited
     if disk == "empty":
         assert stamp is None
     elif stamp is not None:
         # The old calibration has exchanges under the safe settings, which prove a wider interval.
         assert stamp.latest_ns - stamp.earliest_ns > inherited.latest_ns - inherited.earliest_ns
+        assert stamp.earliest_ns <= after_ns and before_ns <= stamp.latest_ns
 
 
 def test_restoration_is_repeated_after_descriptor_exhaustion(host: Host) -> None:
