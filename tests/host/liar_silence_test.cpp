@@ -1,6 +1,7 @@
 // Runs one world twice: with adversarial liars, and with those servers silent while they would lie.
 
 #include <algorithm>
+#include <cmath>
 #include <deque>
 #include <random>
 
@@ -236,38 +237,66 @@ TEST_P(LiarSilenceTest, VisibleLiesInShortTurnsNeverMoveTheBound) {
   EXPECT_TRUE(lying.read_clock().has_time());
 }
 
-class FastTurnTest : public HostFixture, public testing::WithParamInterface<int> {};
-
 // The turns are shorter than the polls, and the lies are about as large as the bound is wide.
-TEST_P(FastTurnTest, PairsInTurnsNeverMoveTheBoundAcrossReloadsAndAMonthEnd) {
-  std::mt19937 random(GetParam());
-  constexpr std::array kDelays{10us, 10us, 179us, 183us, 234us, 238us};
-  const Duration queue_mean = 1us * static_cast<int>(1 + random() % 20);
-  for (std::size_t index = 0; index < servers.size(); ++index) {
-    servers[index].forward_delay = servers[index].reverse_delay = kDelays.at(index);
-    servers[index].queue_mean = queue_mean;
-  }
-  settings.seed = random();
-  true_time = std::chrono::sys_days{std::chrono::year{2027} / 2 / 1} - 50s;
-  const Duration error = 1us * static_cast<int>(360 + random() % 100);
-  start_host();
-  run_for(20s);
-  for (std::size_t turn = 0; turn < 150 && !HasFailure(); ++turn) {
-    servers[2 + turn % 2 * 2].server_error = servers[3 + turn % 2 * 2].server_error = error;
-    run_for(300ms);
-    set_server_errors(6, 0s);
-    run_for(100ms);
-    // The outage includes midnight.
-    for (TestServer& server : servers) {
-      server.is_reachable = turn < 59 || turn > 76;
+class FastTurnTest : public HostFixture, public testing::WithParamInterface<int> {
+ protected:
+  static constexpr std::array kDelays{10us, 10us, 179us, 183us, 234us, 238us};
+
+  explicit FastTurnTest(unsigned max_queue_mean_us = 20) {
+    const Duration queue_mean = 1us * static_cast<int>(1 + random() % max_queue_mean_us);
+    for (std::size_t index = 0; index < servers.size(); ++index) {
+      servers[index].forward_delay = servers[index].reverse_delay = kDelays.at(index);
+      servers[index].queue_mean = queue_mean;
     }
-    if (turn > 30 && turn % 14 == 0) {
-      host->reconfigure(settings, read_counter());
+    settings.seed = random();
+  }
+
+  void run_turns(bool has_reloads) {
+    true_time = std::chrono::sys_days{std::chrono::year{2027} / 2 / 1} - 50s;
+    const Duration error = 1us * static_cast<int>(360 + random() % 100);
+    start_host();
+    run_for(20s);
+    for (std::size_t turn = 0; turn < 150 && !HasFailure(); ++turn) {
+      servers[2 + turn % 2 * 2].server_error = servers[3 + turn % 2 * 2].server_error = error;
+      run_for(300ms);
+      set_server_errors(6, 0s);
+      run_for(100ms);
+      // The outage includes midnight.
+      for (TestServer& server : servers) {
+        server.is_reachable = turn < 59 || turn > 76;
+      }
+      if (has_reloads && turn > 30 && turn % 14 == 0) {
+        host->reconfigure(settings, read_counter());
+      }
     }
   }
-}
+
+  std::mt19937 random{static_cast<unsigned>(GetParam())};
+};
+
+TEST_P(FastTurnTest, PairsInTurnsNeverMoveTheBoundAcrossReloadsAndAMonthEnd) { run_turns(true); }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, FastTurnTest, testing::Range(0, 60));
+
+class LoadedServerTurnTest : public FastTurnTest {
+ protected:
+  LoadedServerTurnTest() : FastTurnTest(40) {}
+};
+
+// As on an overloaded machine, 70% of the requests wait for 30 us to 9 ms.
+TEST_P(LoadedServerTurnTest, PairsInTurnsNeverMoveTheBoundWhileMostRequestsWait) {
+  for (std::size_t index = 0; index < servers.size(); ++index) {
+    servers[index].select_route = [this, index](FlowId) {
+      const double exponent = std::uniform_real_distribution{}(random);
+      servers[index].forward_delay =
+          kDelays.at(index) +
+          (random() % 10 < 7 ? round_to_duration(30e3 * std::pow(300, exponent)) : 0us);
+    };
+  }
+  run_turns(false);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, LoadedServerTurnTest, testing::Range(0, 60));
 
 using MonthEndLiarTest = HostFixture;
 

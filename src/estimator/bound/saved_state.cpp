@@ -84,7 +84,7 @@ void visit_tagged_fields(MaybeConst<SavedRound> auto& round, auto&& visitor) {
 /// Earlier programs saved one round trip, and only if the latest ones were all about equal to it.
 void expand_steady_round_trip(std::optional<Duration> round_trip, SavedShifts& shifts) {
   if (round_trip) {
-    shifts.round_trips.assign(ShiftTracker::kRoundTripCount, *round_trip);
+    shifts.round_trips.assign(RoundTripHistory::kRecentCount, *round_trip);
   }
 }
 

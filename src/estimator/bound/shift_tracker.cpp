@@ -1,7 +1,6 @@
 #include "estimator/bound/shift_tracker.h"
 
 #include <algorithm>
-#include <span>
 #include <utility>
 
 namespace curlew {
@@ -52,7 +51,7 @@ Duration get_free_movement(const Exchange& exchange, Duration slack = {}) {
 ShiftTracker::ShiftTracker(const SavedShifts& saved)
     : restored_margin_(saved.margin), restored_expiry_(saved.expiry), expiry_(saved.expiry) {
   for (const Duration round_trip : saved.round_trips) {
-    add_round_trip(round_trip);
+    round_trips_.add_round_trip(round_trip);
   }
   if (saved.tracked) {
     limits_ = saved.tracked->time;
@@ -69,9 +68,7 @@ SavedShifts ShiftTracker::save_shifts(const DriftIntegrator& integrator) const {
   if (limits_ && !may_step_) {
     saved.tracked = {counter_, *limits_, drift_.get_drift(counter_, integrator)};
   }
-  for (std::size_t age = std::min(added_count_, kRoundTripCount); age > 0; --age) {
-    saved.round_trips.push_back(round_trips_[(added_count_ - age) % kRoundTripCount]);
-  }
+  saved.round_trips = round_trips_.copy_recent();
   return saved;
 }
 
@@ -84,34 +81,12 @@ void ShiftTracker::permit_time_scale_step() {
   }
 }
 
-void ShiftTracker::add_round_trip(Duration round_trip) {
-  const Duration replaced =
-      std::exchange(round_trips_[added_count_++ % kRoundTripCount], round_trip);
-  min_round_trip_ = replaced == min_round_trip_ && added_count_ > kRoundTripCount
-                        ? std::ranges::min(round_trips_)
-                        : select_min(min_round_trip_, round_trip);
-}
-
-// Quantiles, because a few long waits say nothing about the minimum.
-std::optional<Duration> ShiftTracker::find_jitter() const {
-  constexpr std::size_t kQuartileCount = kRoundTripCount / 4;
-  const std::size_t count = std::min(added_count_, kRoundTripCount);
-  if (count < kQuartileCount) {
-    return std::nullopt;
-  }
-  auto sorted = round_trips_;
-  std::ranges::sort(std::span(sorted).first(count));
-  const Duration jitter = 4 * (sorted[kQuartileCount - 1] - sorted[0]);
-  return count <= 2 * kQuartileCount ? jitter
-                                     : std::min(jitter, sorted[2 * kQuartileCount] - sorted[0]);
-}
-
 Duration ShiftTracker::measure_shift(Duration width, Duration expected_width, Duration min_width,
                                      Duration aging) const {
   if (width >= std::max(std::min(min_width, expected_width - kMinShift), Duration{})) [[likely]] {
     return {};
   }
-  const std::optional<Duration> jitter = find_jitter();
+  const std::optional<Duration> jitter = round_trips_.find_jitter();
   const Duration threshold = jitter
                                  ? std::max(std::min({min_width - *jitter, expected_width - *jitter,
                                                       expected_width - kMinShift - *jitter / 2}),
@@ -160,11 +135,12 @@ bool ShiftTracker::add_exchange(const Exchange& exchange, Duration poll_interval
       exchange.server_transmit - error,
       exchange.server_receive + error +
           drift_.get_elapsed(exchange.counter_send, exchange.counter_receive, integrator).high};
-  add_round_trip(std::clamp<Duration>(measured.get_width() - 2 * error, {}, kLiarWindow));
+  round_trips_.add_round_trip(
+      std::clamp<Duration>(measured.get_width() - 2 * error, {}, kLiarWindow));
   advance_limits(exchange.counter_receive, measured, integrator);
   const TimeInterval previous = std::exchange(*limits_, limits_->intersect_with(measured));
   const Duration width = limits_->get_width();
-  const Duration path_width = min_round_trip_ + 2 * error;
+  const Duration path_width = round_trips_.get_minimum() + 2 * error;
   const bool is_low_set = measured.low >= previous.low;
   const bool is_high_set = measured.high <= previous.high;
   Duration shift{};
@@ -200,14 +176,14 @@ bool ShiftTracker::add_exchange(const Exchange& exchange, Duration poll_interval
   ends_.low.slack = std::clamp(limits_->low - measured.low, {}, kRootDistanceLimit);
   ends_.high.slack = std::clamp(measured.high - limits_->high, {}, kRootDistanceLimit);
   if (is_low_set) {
-    ends_.low.set_limit(movements.low, min_round_trip_, max_direct_width - 2 * error);
+    ends_.low.set_limit(movements.low, round_trips_.get_minimum(), max_direct_width - 2 * error);
   }
   if (is_high_set) {
-    ends_.high.set_limit(movements.high, min_round_trip_, max_direct_width - 2 * error);
+    ends_.high.set_limit(movements.high, round_trips_.get_minimum(), max_direct_width - 2 * error);
   }
   // The lowest round trip may include a wait in either direction.
   const std::optional<Duration> jitter =
-      poll_interval >= kMinSlowPollInterval ? find_jitter() : std::nullopt;
+      poll_interval >= kMinSlowPollInterval ? round_trips_.find_jitter() : std::nullopt;
   const Duration constant_width =
       jitter ? path_width - get_free_movement(exchange) - *jitter - kMinShift / 2 : Duration{};
   update_drift({counter_, measured, std::max(constant_width, Duration{})}, signed_shift,
@@ -221,12 +197,12 @@ void ShiftTracker::complete_shift(Duration shift, const Interval<Duration>& move
     const bool is_repeated = std::exchange(was_shift_forward_, is_forward) == is_forward;
     repeated_shift_count_ =
         is_repeated ? std::min(repeated_shift_count_, kMaxConsecutiveShiftCount) + 1 : 0;
-    if (!is_repeated || added_count_ > shift_end_count_) {
+    if (!is_repeated || round_trips_.get_added_count() > shift_end_count_) {
       shift_surplus_ = {};
     }
     shift_surplus_ = clamp_offset(shift_surplus_ + clamp_offset(abs(shift)));
-    shift_end_count_ = added_count_ + kShiftExchangeCount;
-  } else if (added_count_ > shift_end_count_) [[likely]] {
+    shift_end_count_ = round_trips_.get_added_count() + kShiftExchangeCount;
+  } else if (round_trips_.get_added_count() > shift_end_count_) [[likely]] {
     return;
   }
   shift_surplus_ -=

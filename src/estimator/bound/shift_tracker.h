@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <cstddef>
 #include <functional>
 #include <optional>
@@ -8,6 +7,7 @@
 
 #include "estimator/bound/exchange_log.h"
 #include "estimator/bound/fault_model.h"
+#include "estimator/bound/round_trip_history.h"
 #include "estimator/bound/server_drift_tracker.h"
 
 namespace curlew {
@@ -37,8 +37,6 @@ using ExclusionTest = std::function<bool(const TimeInterval&, CounterTime)>;
 /// it may have been honest. An honest server's margin depends only on its own exchanges.
 class ShiftTracker {
  public:
-  static constexpr std::size_t kRoundTripCount = 16;
-
   ShiftTracker() = default;
   explicit ShiftTracker(const SavedShifts& saved);
 
@@ -95,10 +93,6 @@ class ShiftTracker {
     CounterTime expiry;
   };
 
-  /// Returns by how much the round trips scatter above their minimum, which a queue may therefore
-  /// inflate, or std::nullopt if there are too few.
-  [[nodiscard]] std::optional<Duration> find_jitter() const;
-  void add_round_trip(Duration round_trip);
   /// Returns by how much an interval of `width` must widen to restore the invariant. An
   /// honest server keeps `min_width`, and the opposite limit has moved outward by `aging`.
   [[nodiscard]] Duration measure_shift(Duration width, Duration expected_width, Duration min_width,
@@ -135,13 +129,9 @@ class ShiftTracker {
   int repeated_shift_count_ = 0;
   /// By how much the last shifts exceed the movement of the limit that showed them.
   Duration shift_surplus_{};
-  /// The value of `added_count_` up to which that movement belongs to the shift.
+  /// The count of added round trips up to which that movement belongs to the shift.
   std::size_t shift_end_count_ = 0;
-  /// A ring buffer.
-  std::array<Duration, kRoundTripCount> round_trips_{};
-  std::size_t added_count_ = 0;
-  /// The lowest of the added elements of `round_trips_`.
-  Duration min_round_trip_ = Duration::max();
+  RoundTripHistory round_trips_;
   /// Each takes offsets for one kLiarWindow, so that errors in the sizes of shifts do not add up.
   OffsetRange current_range_;
   OffsetRange previous_range_;
