@@ -19,5 +19,11 @@ Moves of 2% add up: beside fast liars, the slow polls' interval is up to 10% wid
 The width after a move includes 4 s of growth. With 22 s, hosts with four replying servers kept their rate limits after each gap, while two further servers forced the move: 75 of 10,000 swarm scenarios and a saved one then [failed the `liars` rule](bug-liars-widen-bound-briefly.md).
 With 0 s, liars left rate limits so wide that 4 of 1,500 seeds of `LiarSilenceTest` were at least 13 times too wide. With 4 s one of them fails, by 0.2 us of 48 ms.
 
-**Cost, open.** With at most 2f replying servers and an interval over about 1 ms, the window has no upper limit. Four honest servers at 64 s polls reached 812 s in place of 720 s, and at 128 s polls they never moved it in 2 hours.
+## The window had no upper limit
+
+The fixed width of 1.6 ms made a new bug. Four honest servers at 64 s polls reached 812 s in place of 720 s, and at 128 s polls they never moved the window in 2 hours.
+A move now waits only while its result is wider than a holdover of the same age, even one with exact rate limits: 3.2 ms for the first 3 minutes, and then the envelope's growth during the wait.
+The window is thus bounded by the width that the servers support. Those two cases give 720 s and 1,117 s, and `LiarSilenceTest` fails the same one of 1,500 seeds as before.
+
+**Cost, open.** At 128 s polls the window still exceeds 12 minutes, because a shorter wait lets two liars widen a holdover.
 Two slow servers beside 16 s polls lengthen it from 576 s to 713 s. The effect of an earlier wrong majority can last that long. `PollIntervalsOfLiarsDoNotShortenTheLifetime` asserts these. With six replying servers at one poll interval, nothing changes.

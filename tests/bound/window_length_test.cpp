@@ -139,9 +139,9 @@ TEST(WindowLengthTest, PollIntervalsOfLiarsDoNotShortenTheLifetime) {
       // Any two of the replying servers may be the liars. At slow polls, a move can widen the
       // bound.
       const bool has_slow_liars = honest_interval == 16s && liar_interval > 16s;
-      const bool has_silent_liars = honest_interval > 16s && liar_interval == 0s;
+      const bool has_silent_liars = honest_interval > 64s && liar_interval == 0s;
       if (has_slow_liars || has_silent_liars) {
-        const double max_age_s = has_slow_liars ? 722 : (honest_interval == 64s ? 900 : 7500);
+        const double max_age_s = has_slow_liars ? 722 : 1150;
         EXPECT_OPEN_BUG(to_seconds(max_age), testing::Le(to_seconds(expected_lifetime + 2s)),
                         testing::Le(max_age_s), "journal/bug-liars-move-window.md");
       } else {

@@ -24,8 +24,7 @@ constexpr double kSpacingShare = kSavedSpacingShare / 3;
 /// Limits the log's size while the window does not move.
 constexpr std::size_t kMaxNewRoundCount = 256;
 
-/// The default oscillator can drift this far in kLiarWindow, and any other one in its window. A
-/// holdover of that length is wider.
+/// The default oscillator can drift this far in kLiarWindow, and any other one in its window.
 constexpr double kWindowDriftNs = OscillatorEnvelope{}.rate_change_limit_ppb_per_s *
                                   to_seconds(kLiarWindow) * to_seconds(kLiarWindow) / 2;
 constexpr double kAnyWidthNs = std::numeric_limits<double>::max();
@@ -35,6 +34,13 @@ constexpr double kProjectionS = 4;
 
 /// Merging rounds alone widens a bound by less.
 constexpr double kMaxHarmlessGrowth = 1.02;
+
+/// Returns the width that a bound gains in `duration`, even if its rate limits were exact.
+double compute_min_holdover_width_ns(const OscillatorEnvelope& envelope, Duration duration) {
+  const double duration_s = to_seconds(duration);
+  return duration_s * std::min(envelope.rate_change_limit_ppb_per_s * duration_s,
+                               2 * envelope.max_baseline_deviation.ppb);
+}
 
 bool is_wider(const BoundSnapshot& next, const BoundSnapshot& current) {
   return to_nanoseconds(next.time.get_width()) >
@@ -82,7 +88,14 @@ bool BoundWindow::close_round(VoteRound round) {
 bool BoundWindow::limit_length(const WindowLengths& lengths) {
   const bool may_widen = bound_.get_counter() - log_.get_window_start() >= lengths.max_length;
   const Duration length = may_widen ? lengths.max_length : lengths.min_length;
-  const double max_width_ns = lengths.may_be_holdover ? kWindowDriftNs : kAnyWidthNs;
+  // A holdover would have begun before the window reached its longest length, and would have lasted
+  // at least the shortest one before the move drops its last quorum.
+  const Duration holdover_length =
+      std::max(bound_.get_counter() - log_.get_window_start() - lengths.max_length,
+               compute_window_length(settings_.envelope, {}));
+  const double max_width_ns =
+      lengths.may_be_holdover ? compute_min_holdover_width_ns(settings_.envelope, holdover_length)
+                              : kAnyWidthNs;
   const CounterTime expiry = bound_.get_counter() - length;
   if (log_.get_window_start() > expiry || bound_.get_counter() < next_move_counter_) {
     return true;

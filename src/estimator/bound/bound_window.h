@@ -18,7 +18,7 @@ struct WindowLengths {
   Duration min_length{};
   /// From this length on, it also moves if that widens the bound.
   Duration max_length{};
-  /// Whether no length justifies a move that leaves the bound as wide as a holdover.
+  /// Whether a move must leave the bound narrower than a holdover of the same age.
   bool may_be_holdover = false;
 };
 
