@@ -1,6 +1,6 @@
 # Liars that advertised no error steered the estimate
 
-**Fixed.** The bound held throughout.
+**Fixed,** and the cost below is an open bug. The bound held throughout.
 
 - **Found by** the third model tester of the core, on the real daemon.
 - **Showed as** an estimate that followed two drifting near servers, which advertised no error, against four exact ones that advertised 30 us or more. In a detour with `route_floors = true`,
@@ -14,4 +14,5 @@
   In 500 swarm scenarios (seed 550917), the share within 50 us fell by 0.1 points with either value of `route_floors`, and availability did not fall.
 - **Carried answers.** None missed true time, before or after the fix, in 4,000 scripted runs of this attack with a detour, queues and oscillator ramps. The answered share rose from 57% to 95%; it is 90% with the liars silent.
 - **Tests.** `AdvertisedErrorTest`, `SharedVoteWeightTest` and `LieInsideTheBoundKeepsTheAccuracy`.
-  The cost is a stated limit. `ThreeImpreciseServersOutvoteTwoPreciseOnesUntilAThirdAnswers` asserts it (300 us) and the recovery.
+  `ThreeImpreciseServersOutvoteTwoPreciseOnesUntilAThirdAnswers` is the expected failure of the cost (300 us), and asserts the recovery.
+- **Two worlds.** Two precise servers are right and three are 300 us off inside their root distance, or those three are right and the two lie. Every packet is the same, so an estimate is 150 us off in one of them at best.

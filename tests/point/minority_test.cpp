@@ -44,14 +44,11 @@ TEST_P(MinorityTest, LiarsMoveNeitherTheTimeNorTheRate) {
   const double rate_error_ppb = std::abs(estimate.rate.ppb - rate.ppb);
   set_distant_reachability(true);
   run_with_lie(15s);
-  const double recovery_error_us = run_with_lie(5min);
+  EXPECT_LT(run_with_lie(5min), 30);
   if (partition_duration > 1h) {
     EXPECT_LE(rate_error_ppb, 200);
-    EXPECT_LT(recovery_error_us, 30);
   } else {
     EXPECT_OPEN_BUG(rate_error_ppb, testing::Le(200), testing::Lt(16'000),
-                    "journal/bug-minority-steers-the-clock.md");
-    EXPECT_OPEN_BUG(recovery_error_us, testing::Lt(30), testing::Lt(160),
                     "journal/bug-minority-steers-the-clock.md");
   }
 }
@@ -123,7 +120,7 @@ TEST_F(PointEstimatorTest, SymmetricDetourAtTheEndOfAnOutageDoesNotKeepTheDrift)
   EXPECT_LT(run_for(1min), 20);
 }
 
-// A stated limit: two precise liars and three exact servers would give the same timestamps.
+// Two precise liars and three exact servers would give the same timestamps.
 TEST_F(PointEstimatorTest, ThreeImpreciseServersOutvoteTwoPreciseOnesUntilAThirdAnswers) {
   paths[2].is_reachable = false;
   for (ScriptedPath& path : std::span(paths).subspan(3)) {
@@ -131,7 +128,8 @@ TEST_F(PointEstimatorTest, ThreeImpreciseServersOutvoteTwoPreciseOnesUntilAThird
     path.server_error = 300us;
   }
   run_for(3min);
-  EXPECT_NEAR(run_for(1min), 300, 15);
+  EXPECT_OPEN_BUG(run_for(1min), testing::Lt(50), testing::DoubleNear(300, 15),
+                  "journal/bug-precise-liars-steer-estimate.md");
   paths[2].is_reachable = true;
   run_for(30s);
   EXPECT_LT(run_for(5min), 50);

@@ -22,6 +22,9 @@ constexpr double kMaxRateStepS = 5;
 /// The stored exchanges are reviewed at this interval, and the local rate over this span.
 constexpr double kReviewIntervalS = 60;
 constexpr double kRateCheckSpanS = 400;
+
+/// A smaller error that a minority has given the local clock ends without a new acquisition.
+constexpr double kMinMinorityErrorUs = 50;
 }  // namespace
 
 PointEstimator::PointEstimator(const EstimatorSettings& settings, const Parameters& parameters)
@@ -60,6 +63,11 @@ void PointEstimator::track_exchange(const Exchange& exchange) {
   if (const RecentBlock& block = histories_[index].get_open_block();
       time_s - block_start_s_ >= block_duration_s && !block.is_empty() &&
       time_s - block.lowest.start_s > kMaxPairDurationS) {
+    if (has_followed_minority()) [[unlikely]] {
+      restart_clock();
+      add_first_exchange(exchange);
+      return;
+    }
     close_block();
   }
   const Sample sample = origin_->make_sample(exchange, clock_.get_trajectory());
@@ -85,6 +93,9 @@ void PointEstimator::close_block() {
   }
   const double advance_us = clock_.fit_blocks(
       closed_blocks_, block_end_s_, get_long_term_slope_ppm(), server_errors_.get_errors_us());
+  if (votes_.has_quorum([&](std::size_t index) { return !closed_blocks_[index].is_empty(); })) {
+    quorum_trajectory_ = clock_.get_trajectory();
+  }
   const ClockFilter& filter = clock_.get_filter();
   const UncertainValue slope_ppm{filter.get_trajectory().slope_ppm,
                                  std::sqrt(filter.get_slope_variance_ppm2())};
@@ -223,11 +234,40 @@ void PointEstimator::review_history() {
   if (baseline_ && block_end_s_ > run_start_s_ + kReviewIntervalS &&
       is_clock_following_queue(histories_, server_errors_.get_errors_us(),
                                std::max(run_start_s_, block_end_s_ - kRateCheckSpanS), votes_)) {
-    const Trajectory& trajectory = clock_.get_trajectory();
-    clock_ = LocalClock(*parameters_, votes_, clock_.get_paths(),
-                        {trajectory.time_s, trajectory.phase_us, baseline_->slope_ppm}, 0);
-    discard_offset();
+    restart_clock();
   }
+}
+
+// A detour does not move both directions of a path by the clock's own deviation, so it never starts
+// an acquisition, which would take half of it.
+bool PointEstimator::has_followed_minority() const {
+  const Trajectory& trajectory = clock_.get_trajectory();
+  if (!quorum_trajectory_ || quorum_trajectory_->time_s == trajectory.time_s) [[likely]] {
+    return false;
+  }
+  const double deviation_us =
+      trajectory.phase_us - quorum_trajectory_->phase_us -
+      quorum_trajectory_->slope_ppm * (trajectory.time_s - quorum_trajectory_->time_s);
+  const auto shows_deviation = [&](std::size_t index) {
+    const PathLevels& path = clock_.get_paths()[index];
+    const RecentBlock& block = histories_[index].get_open_block();
+    return path.has_levels() && std::ranges::all_of(kDirections, [&](std::size_t direction) {
+             const double excess_us =
+                 block.lowest.delays_us[direction] - path.levels[direction].get_level_us();
+             return std::abs(excess_us + kDirectionSigns[direction] * deviation_us) <
+                    std::abs(deviation_us) / 2;
+           });
+  };
+  return std::abs(deviation_us) > kMinMinorityErrorUs && votes_.has_quorum(shows_deviation);
+}
+
+void PointEstimator::restart_clock() {
+  const Trajectory& trajectory = clock_.get_trajectory();
+  clock_ = LocalClock(*parameters_, votes_, clock_.get_paths(),
+                      {trajectory.time_s, trajectory.phase_us,
+                       baseline_ ? baseline_->slope_ppm : trajectory.slope_ppm},
+                      0);
+  discard_offset();
 }
 
 double PointEstimator::get_long_term_slope_ppm() const {
@@ -244,6 +284,7 @@ void PointEstimator::set_rate(UncertainValue slope_ppm) {
 void PointEstimator::discard_offset() {
   is_tracking_ = false;
   is_holdover_valid_ = false;
+  quorum_trajectory_.reset();
   first_exchanges_.clear();
   if (listener_ != nullptr) {
     listener_->handle_tracking_end();

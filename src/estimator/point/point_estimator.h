@@ -96,6 +96,11 @@ class PointEstimator {
   void track_exchange(const Exchange& exchange);
   void close_block();
   void review_history();
+  /// Whether at most f votes have moved the local clock, and the open blocks of a quorum of the
+  /// others show that it is wrong.
+  [[nodiscard]] bool has_followed_minority() const;
+  /// Starts an acquisition from the long-term rate.
+  void restart_clock();
   [[nodiscard]] UncertainValue find_offset(std::span<const PathHistory> histories,
                                            std::span<PathOffset> offsets, OffsetRange range,
                                            double drift_variance_us2, double elapsed_s);
@@ -134,6 +139,8 @@ class PointEstimator {
   /// The origin of `clock_`. It is unset until the first acquisition ends, and stale during others.
   std::optional<Origin> origin_;
   LocalClock clock_;
+  /// That of `clock_` after the last block of this run in which more than f votes replied.
+  std::optional<Trajectory> quorum_trajectory_;
   /// The variance of the local clock's drift from true time, summed since its start.
   double drift_variance_us2_ = 0;
 
