@@ -95,6 +95,8 @@ unless one is *certainly* quiet. The host's choices thus include those of the gr
 Four swarm scenarios of seed 7302 broke another check, and are not diagnosed. Scenarios 1172, 3368 and 4809 had up to 22 answers wider than with the liars silent; 3368 also does by default, and 1172 did on that build.
 With `true`, scenario 713 was 14.6 us off at its check of recovery.
 
+Two kinds of these wrong answers [were fixed later](bug-quiet-bound-follows-visible-ramps.md).
+
 ## A smaller margin
 
 On `storm-realistic-hardware --declare 0.94`, margins of 5, 15 and 30 us all leave the 50 us bound at 80.2 to 80.3%, as with `true`. The proof takes 28 us, the server's error about 8 us, and the drift since the middle of the last block

@@ -123,11 +123,16 @@ TEST_P(SwarmSettingTest, RegressionScenariosBreakNoPromise) {
   for (const auto& entry :
        std::filesystem::directory_iterator(CURLEW_SOURCE_DIRECTORY "/scenarios/regressions")) {
     if (entry.path().extension() == ".toml") {
-      auto violations = list_violations(score_simulation(load_with_setting(entry.path())));
+      const Score score = score_simulation(load_with_setting(entry.path()));
+      auto violations = list_violations(score);
       if (GetParam() == RouteFloorsMode::kQuietDirection) {
         // system/test_quiet_assumption.py permits these only outside the bound's assumption.
-        for (const std::string_view name : {"bound", "liars", "coverage", "rate"}) {
+        for (const std::string_view name : {"bound", "coverage", "rate"}) {
           std::erase(violations, name);
+        }
+        for (const PromiseVerdict& promise : score.promises) {
+          EXPECT_THAT(promise.evidence, testing::Not(testing::HasSubstr("with a bound over 1 ms")))
+              << entry.path();
         }
       }
       EXPECT_THAT(violations, IsEmpty()) << entry.path();

@@ -80,16 +80,21 @@ def test_past_failure_has_no_violation(path: Path, settings: list[str]) -> None:
     assert result.returncode == 0, result.stdout + result.stderr
 
 
-def test_repeated_server_holdovers_move_a_quiet_end_only_until_the_detour_ends() -> None:
-    scenario = load_limit_scenario("long-server-holdovers")
-    detour_end_s = max(fault.end_s for fault in scenario.faults)
-    curlewctl = BUILD_DIRECTORY / "bin/curlewctl"
-    assert not measure_misses(ReplayCommand(curlewctl, "true"), scenario)[1].any()
+@pytest.mark.parametrize("route_floors", ["true", "quiet_direction"])
+@pytest.mark.parametrize(
+    "scenario_name",
+    ["long-server-holdovers", "repeated-server-holdovers", "ramp-beside-tandem-queues"],
+)
+def test_visible_ramps_and_server_steps_move_no_end(scenario_name: str, route_floors: str) -> None:
+    path = SOURCE_DIRECTORY / f"scenarios/regressions/search/{scenario_name}.json"
+    command = ReplayCommand(BUILD_DIRECTORY / "bin/curlewctl", route_floors)
+    times_s, misses_ns = measure_misses(command, decode_scenario(path.read_bytes()))
+    assert len(times_s) > 1000
+    assert not misses_ns.any()
 
-    times_s, misses_ns = measure_misses(ReplayCommand(curlewctl, "quiet_direction"), scenario)
-    assert 0 < misses_ns.max() < 200_000
-    assert times_s[misses_ns > 0].max() < detour_end_s + 2 < times_s[-1]
-    path = SOURCE_DIRECTORY / "scenarios/limits/long-server-holdovers.json"
+
+def test_queue_that_cancels_drift_is_reported_outside_the_quiet_assumption() -> None:
+    path = SOURCE_DIRECTORY / "scenarios/limits/flaps-and-restarts-hide-drift.json"
     result = run_search("--route-floors=quiet_direction", "check", path)
     assert "wrong outside of assumption" in result.stdout
 

@@ -1,5 +1,7 @@
 #include "estimator/quiet/quiet_bound.h"
 
+#include <utility>
+
 #include "common/tagged_codec.h"
 #include "estimator/bound/fault_model.h"
 #include "estimator/quiet/served_bound.h"
@@ -81,7 +83,7 @@ void QuietBound::close_block(Server& server) {
   const double middle_s = (static_cast<double>(server.block_index++) + 0.5) * kBlockDurationS;
   Block block{
       .time_s = middle_s - 1e-6 * offset_us_, .slope_ppm = slope_ppm_, .delays_us = kUnlimited};
-  server.error_us = 0;
+  const double previous_error_us = std::exchange(server.error_us, 0);
   for (const std::size_t end : kDirections) {
     double own_proof_us = kNoLimit;
     for (const auto& [times_s, delays_us, error_us] : server.samples) {
@@ -98,7 +100,8 @@ void QuietBound::close_block(Server& server) {
     block.own_proofs_us[end] = own_proof_us - to_pair_us(server.min_delays)[end];
   }
   server.samples.clear();
-  server.path.add_block(block, limits_->slopes, get_margin_us());
+  server.path.add_block(block, limits_->slopes, previous_error_us - server.error_us,
+                        get_margin_us());
   refresh_server(server);
 }
 

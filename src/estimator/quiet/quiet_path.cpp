@@ -19,6 +19,8 @@ constexpr std::size_t kMaxPositionCount = 12;
 /// As shares of the margin: 50 and 150 us by default.
 constexpr double kMaxResidualShare = 1.0 / 6;
 constexpr double kMaxLagShare = 0.5;
+/// A smaller step of a server leaves a direction quiet.
+constexpr double kMinServerStepShare = 1.0 / 3;
 /// A residual within 3.3 us of the threshold may count as quiet or not. That covers the default
 /// envelope's curvature over adjacent blocks.
 constexpr double kToleranceShare = 1.0 / 90;
@@ -92,6 +94,41 @@ ResidualRange find_residual_range(std::span<const Block> run, std::size_t direct
   return range;
 }
 
+/// Whether the direction has changed by more than any drift that the slope's limits permit, so that
+/// its real delay is known to ramp.
+bool has_proved_ramp(std::span<const Block> run, std::size_t direction) {
+  Pair max_drifts_us{};
+  for (const Block& block : run.subspan(1)) {
+    for (const std::size_t end : kDirections) {
+      max_drifts_us[end] += block.holdovers_us[end];
+    }
+  }
+  const double change_us = run.back().delays_us[direction] - run.front().delays_us[direction];
+  return change_us > max_drifts_us[direction] || -change_us > max_drifts_us[1 - direction];
+}
+
+/// A server that steps back while its error falls by `error_fall_us` undoes a drift that the limits
+/// have followed. This makes them follow the step too. One direction's lowest delay shows it a
+/// block before the other's.
+void mark_server_step(std::span<Block> blocks, double error_fall_us, double margin_us) {
+  const double min_step_us = kMinServerStepShare * margin_us;
+  if (blocks.size() < 3 || error_fall_us < min_step_us) [[likely]] {
+    return;
+  }
+  Block& block = blocks.back();
+  const auto get_change_us = [&](const Block& earlier, std::size_t direction) {
+    return block.delays_us[direction] - earlier.delays_us[direction] -
+           kDirectionSigns[direction] * block.slope_ppm * (block.time_s - earlier.time_s);
+  };
+  for (const std::size_t direction : kDirections) {
+    const double rise_us = get_change_us(blocks.end()[-2], direction);
+    if (rise_us > min_step_us && rise_us < error_fall_us + min_step_us &&
+        -get_change_us(blocks.end()[-3], 1 - direction) > rise_us / 2) {
+      block.possibly_quiet_mask |= static_cast<std::uint8_t>(1U << direction);
+    }
+  }
+}
+
 /// Marks the directions that are quiet in the last four `blocks`.
 void mark_quiet_directions(std::span<Block> blocks, const SlopeLimits& slopes, double margin_us) {
   const auto has_gap = [](const Block& previous, const Block& block) {
@@ -109,11 +146,12 @@ void mark_quiet_directions(std::span<Block> blocks, const SlopeLimits& slopes, d
     const ResidualRange range = find_residual_range(blocks, direction, slopes);
     const bool is_quiet = range.max_us <= max_residual_us + tolerance_us;
     const auto bit = static_cast<std::uint8_t>(1U << direction);
+    const bool is_ramp = has_proved_ramp(blocks, direction);
     for (Block& block : blocks.subspan(1)) {
       if (is_quiet || range.min_us <= max_residual_us - tolerance_us) {
         block.possibly_quiet_mask |= bit;
       }
-      if (is_quiet) {
+      if (is_quiet && !is_ramp) {
         block.quiet_mask |= bit;
       }
     }
@@ -162,7 +200,8 @@ void QuietPath::Ends::add_proofs(const Block& block) {
   }
 }
 
-void QuietPath::add_block(Block block, const SlopeLimits& slopes, double margin_us) {
+void QuietPath::add_block(Block block, const SlopeLimits& slopes, double error_fall_us,
+                          double margin_us) {
   for (const std::size_t end : kDirections) {
     const double previous_time_s = blocks_.empty() ? block.time_s : blocks_.back().time_s;
     block.holdovers_us[end] = std::min(slopes.get_growth_us(end, previous_time_s, block.time_s),
@@ -187,6 +226,7 @@ void QuietPath::add_block(Block block, const SlopeLimits& slopes, double margin_
   }
   blocks_.push_back(block);
   mark_quiet_directions(blocks_, slopes, margin_us);
+  mark_server_step(blocks_, error_fall_us, margin_us);
   replay_blocks(margin_us);
 }
 

@@ -21,9 +21,10 @@ struct Block {
   Pair own_proofs_us = kUnlimited;
   /// How far the slope's limits let each end move since the previous block.
   Pair holdovers_us = kUnlimited;
-  /// Bit i is set if direction i was quiet since the previous block at every possible offset.
+  /// Bit i is set if direction i was quiet since the previous block at every possible offset, and
+  /// is not known to ramp.
   std::uint8_t quiet_mask = 0;
-  /// Likewise, at any possible offset.
+  /// Likewise, if it was quiet at any possible offset, or shows a step of the server.
   std::uint8_t possibly_quiet_mask = 0;
 };
 
@@ -45,8 +46,9 @@ struct TrackedEnd {
 class QuietPath {
  public:
   /// `block` is later than the previous one. Its last three fields are unset. `slopes` are the
-  /// current limits.
-  void add_block(Block block, const SlopeLimits& slopes, double margin_us);
+  /// current limits. The server's largest error is `error_fall_us` below that of the previous
+  /// block.
+  void add_block(Block block, const SlopeLimits& slopes, double error_fall_us, double margin_us);
 
   /// Returns the limit at `time_s`, without the margin and the server's error.
   [[nodiscard]] double get_limit_us(std::size_t end, double time_s,
