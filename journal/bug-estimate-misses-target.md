@@ -8,5 +8,7 @@
   100 us later. Only a declaration tells them apart.
 - **Tried.** `estimate-errors.md` has the attempts for queues. None was made in this release, and the worst host of the live run of
   40,000 hosts is still undiagnosed.
+- **The test's limit.** It once required 97% of the worst host of seed 2861, which is one draw of a chaotic figure. For the seeds 2861 to 2866, 0.5.0 has 98, 91, 81, 93, 89 and 88%,
+  0.6.0 has 98, 94, 96, 92, 81 and 96%, and the first fixes after it gave 95, 92, 98, 96, 90 and 92%. No release meets another's value on each seed. The test requires 0.5.0's mean, and 97% of each seed's whole fleet.
 - **Tests.** The expected failures `EstimateIsWithinTheTargetOnAsymmetricPaths` in `tests/host/estimate_target_test.cpp` and
   `test_estimate_is_within_the_target_behind_busy_queues` in `tests/system/test_simulate.py`.

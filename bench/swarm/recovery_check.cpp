@@ -3,29 +3,17 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <memory>
 #include <vector>
 
 namespace curlew {
 namespace {
 
-/// The limit of the offset with which a host centers its served time to prove 50 us.
-constexpr Duration kMaxCenteringOffset = std::chrono::microseconds{20};
-
 struct ProbeRecorder : SimulationObserver {
-  void handle_probe(const Probe& probe, const Reading& reading) override {
+  void handle_probe(const Probe& probe, const Reading& /*reading*/) override {
     probes.push_back(probe);
-    const Duration offset =
-        estimator->get_diagnostics(CounterTime{Duration{reading.counter}}).served_time_offset;
-    centering_offsets.push_back(std::chrono::abs(offset) <= kMaxCenteringOffset ? offset
-                                                                                : Duration{});
   }
 
-  /// The latest one of the host, which is running at each probe.
-  const Estimator* estimator = nullptr;
   std::vector<Probe> probes;
-  /// By probe index.
-  std::vector<Duration> centering_offsets;
 };
 
 std::vector<ProbeRecorder> record_probes(const sim::Scenario& scenario, SimulationOptions options) {
@@ -33,20 +21,6 @@ std::vector<ProbeRecorder> record_probes(const sim::Scenario& scenario, Simulati
   for (std::size_t index = 0; index < hosts.size(); ++index) {
     options.observers[index] = &hosts[index];
   }
-  options.configure_host = [&hosts, configure_host = options.configure_host](
-                               std::size_t host_index, std::size_t boot_index,
-                               HostSettings& settings) {
-    if (configure_host) {
-      configure_host(host_index, boot_index, settings);
-    }
-    settings.estimator_factory =
-        [&recorder = hosts[host_index],
-         make_estimator = settings.estimator_factory](const EstimatorSettings& estimator_settings) {
-          std::unique_ptr<Estimator> estimator = make_estimator(estimator_settings);
-          recorder.estimator = estimator.get();
-          return estimator;
-        };
-  };
   static_cast<void>(score_simulation(scenario, options));
   return hosts;
 }
@@ -82,14 +56,8 @@ std::optional<std::string> check_recovery(const sim::Scenario& scenario,
       if (!expected) {
         continue;
       }
-      Duration difference = Duration::max();
-      if (probe.answer) {
-        // The centering follows the noise of single exchanges, which differs between the runs.
-        const Duration served = probe.answer->time - expected->time;
-        const Duration centering = hosts[host_index].centering_offsets[index] -
-                                   control_hosts[host_index].centering_offsets[index];
-        difference = std::min(std::chrono::abs(served), std::chrono::abs(served - centering));
-      }
+      const Duration difference =
+          probe.answer ? std::chrono::abs(probe.answer->time - expected->time) : Duration::max();
       if (difference > max_difference) {
         max_difference = difference;
         violation = fmt::format(

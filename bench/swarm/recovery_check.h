@@ -13,8 +13,7 @@ inline constexpr Duration kMaxRecoveryDifference = std::chrono::microseconds{10}
 
 /// Runs `scenario` with and without its faults. From kRecoveryTime after the last fault, each host
 /// must answer wherever it does without them, and its two answers may differ by at most
-/// kMaxRecoveryDifference, apart from the offset that centers each to prove 50 us. Returns a
-/// description of the worst violation, if there is one.
+/// kMaxRecoveryDifference. Returns a description of the worst violation, if there is one.
 [[nodiscard]] std::optional<std::string> check_recovery(const sim::Scenario& scenario,
                                                         const SimulationOptions& options = {});
 

@@ -62,8 +62,6 @@ struct EstimatorDiagnostics {
   std::optional<Rate> local_rate;
   /// Unset while there is no bound.
   std::optional<BoundTerms> bound_terms;
-  /// The latest served time minus the point estimate; see point::select_served_time().
-  Duration served_time_offset{};
   /// One entry for each configured server, by server index.
   std::vector<SourceDiagnostics> sources;
 };

@@ -64,10 +64,8 @@ class FeedForwardEstimator final : public Estimator {
     if (detour_bound_) {
       estimate.bound = detour_bound_->select_bound(estimate, point_estimator_.get_clock_view());
     }
-    served_time_offset_ =
-        point::select_served_time(estimate, point_estimator_.get_supported_corrections()) -
-        estimate.time;
-    estimate.time += served_time_offset_;
+    estimate.time =
+        point::select_served_time(estimate, point_estimator_.get_supported_corrections());
     is_route_compensated_ = estimate.bound.route_compensated;
     return estimate;
   }
@@ -162,7 +160,6 @@ class FeedForwardEstimator final : public Estimator {
   EstimatorDiagnostics get_diagnostics(CounterTime now) const override {
     EstimatorDiagnostics diagnostics = bound_estimator_.get_diagnostics(now);
     point_estimator_.extend_diagnostics(diagnostics);
-    diagnostics.served_time_offset = served_time_offset_;
     for (SourceDiagnostics& source : diagnostics.sources) {
       source.route_compensated =
           is_route_compensated_ && source.verdict == SourceVerdict::kAccepted;
@@ -210,7 +207,6 @@ class FeedForwardEstimator final : public Estimator {
 
   EstimatorSettings settings_;
   bool is_route_compensated_ = false;
-  Duration served_time_offset_{};
   BoundEstimator bound_estimator_;
   point::PointEstimator point_estimator_;
   std::unique_ptr<DetourBound> detour_bound_;

@@ -221,7 +221,9 @@ def test_estimate_is_within_the_target_behind_busy_queues(tmp_path: Path) -> Non
     for seed in range(2861, 2867):
         result = run_bench(tmp_path, "simulate", scenario, "--hosts", 24, "--seed", seed, "--json")
         result.check_returncode()
-        shares.append(json.loads(result.stdout)["worst_host_within_target"])
+        score = json.loads(result.stdout)
+        assert score["within_target"] >= 0.97, seed
+        shares.append(score["worst_host_within_target"])
     # One seed's worst host varies from 0.81 to 0.98. Release 0.5.0 has a mean of 0.90.
     share = sum(shares) / len(shares)
     expect_open_bug(
