@@ -127,6 +127,26 @@ TEST_P(SettingsCorrectionTest, AnswersResumeWhenTheMarginsOfAForgedTimeExpire) {
   EXPECT_LT(run_until_answer(), 185s);
 }
 
+// The servers' own drift limits are those of the lie, so their true time looks like repeated
+// shifts.
+TEST_P(SettingsCorrectionTest, AnswersResumeWhenTheMarginsOfADriftExpire) {
+  expected_error.reset();
+  set_one_way_delay(15us);
+  start_host();
+  for (int step = 0; step < 400; ++step) {
+    set_server_errors(6, 2us * step);
+    run_for(100ms);
+  }
+  set_server_errors(6, 0us);
+  settings.is_relay = true;
+  apply_settings();
+  run_for(1500ms);
+  expected_error = 0s;
+  unanswered_probe_count = 0;
+  run_for(10min);
+  EXPECT_LT(unanswered_probe_count * 20ms, 200s);
+}
+
 TEST_P(SettingsCorrectionTest, LoweredLiarCountKeepsTheCorrection) {
   settings.tolerated_liars = 1;
   expected_error.reset();

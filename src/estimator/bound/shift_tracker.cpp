@@ -25,8 +25,10 @@ constexpr Duration kMaxRampOffset = std::chrono::seconds{2};
 
 constexpr Duration kLeapSecond = std::chrono::seconds{1};
 
-/// So many shifts in one direction, each at the next exchange, may show wrong drift limits.
+/// So many shifts in one direction, each at the next exchange or within kMaxShiftSeriesGap, may
+/// show wrong drift limits.
 constexpr int kMaxConsecutiveShiftCount = 6;
+constexpr Duration kMaxShiftSeriesGap = std::chrono::seconds{10};
 
 /// A queue in the first exchange of a lie hides a part of it, which these next ones show.
 constexpr std::size_t kShiftExchangeCount = 4;
@@ -216,10 +218,13 @@ void ShiftTracker::complete_shift(Duration shift, const Interval<Duration>& move
 void ShiftTracker::update_drift(const ServerDriftTracker::Sample& sample, Duration shift,
                                 const DriftIntegrator& integrator) {
   if (shift == Duration::zero()) [[likely]] {
-    consecutive_shifts_ = {};
+    if (counter_ >= consecutive_shifts_.expiry) {
+      consecutive_shifts_ = {};
+    }
   } else {
-    const auto [count, sum] = repeated_shift_count_ > 0 ? consecutive_shifts_ : ShiftSeries{};
-    consecutive_shifts_ = {count + 1, clamp_offset(sum + clamp_offset(abs(shift)))};
+    const ShiftSeries series = repeated_shift_count_ > 0 ? consecutive_shifts_ : ShiftSeries{};
+    consecutive_shifts_ = {series.count + 1, clamp_offset(series.sum + clamp_offset(abs(shift))),
+                           counter_ + kMaxShiftSeriesGap};
     drift_.handle_shift(counter_, repeated_shift_count_, integrator);
   }
   // No change of an honest server's delays moves it by more than its round trip.

@@ -84,6 +84,8 @@ class ShiftTracker {
   struct ShiftSeries {
     int count = 0;
     Duration sum{};
+    /// An exchange without a shift ends the series from then on.
+    CounterTime expiry;
   };
 
   /// Earlier offsets of the server, relative to the current one.
@@ -121,7 +123,7 @@ class ShiftTracker {
   CounterTime counter_;
   Interval<End> ends_;
   ServerDriftTracker drift_;
-  /// Of the latest exchanges that all shifted in one direction.
+  /// Of the latest shifts that all had one direction.
   ShiftSeries consecutive_shifts_;
   bool may_step_ = false;
   bool was_shift_forward_ = false;
