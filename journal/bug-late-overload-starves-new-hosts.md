@@ -21,4 +21,4 @@ The first two cases have 92.0 / 100 and 94.7 / 100. The twelve variants with for
 **Cost.** The minimum is too high for a much larger growth. A model tester's fleets that grew to 5, 8 and 16 times the capacity had 35, 10 and 0.4% of their bounds within 50 us, against 22, 5 and 0% without utilization control.
 At 8 times, the worst host answered 82% of the time instead of 91%.
 
-**Test.** `LoadSheddingTest.FleetThatGrowsIntoAnOverloadKeepsNarrowBounds`, which had 66% of the bounds.
+**Test.** `LoadSheddingTest.FleetThatGrowsIntoAnOverloadKeepsNarrowBounds`, which had 66% of the bounds. `FleetThatGrowsToFiveTimesTheCapacityKeepsNarrowBounds` is the expected failure of the cost.

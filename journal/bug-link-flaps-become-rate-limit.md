@@ -30,6 +30,12 @@ The last row is the cost: a limit behind heavy loss is found later.
 
 Tests: `PollingTest.FlappingLinkIsNoRateLimit`, `RandomLossIsNoRateLimit` and `SilentLimitIsFoundWithinFourteenLostRequests`.
 
+## A false limit lasted a day
+
+The host stopped its extra polls for a day, and a second false limit in that day slowed its regular polls for an hour. A limit without a kiss code now ends after 4 minutes of replies at the regular interval.
+If it returns within 4 more, it is real, and lasts a day as before. A real limit of the extra polls thus costs one more detection, of about 14 lost requests (`SilentLimitOfTheExtraPollsIsRetriedOnlyOnce`).
+The two expected failures below now also assert that their false limit ends.
+
 ## Open
 
 Outages that happen to end in all three pauses, such as 8, 4 and 8 s, give the same requests and replies as a rate limit.

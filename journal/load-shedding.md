@@ -183,7 +183,7 @@ A path behind a TCP queue needs its extra polls, and one halving lowered the thr
 with arrival timestamps and unlimited buffers, `congestion-100000-5us` has waits of 57 to 76 ms, against 8 to 11 ms. Its bounds are unchanged.
 
 Over 70 minutes, the first and the third variant give 65 and 64%. A server with a constant residence time is treated as before.
-A server that stamps on dequeue cannot report a stall, so its stalls still halve the rate. A full buffer whose waits vary by over 1/16 is recognized late or never; that is untested.
+A server that stamps on dequeue cannot report a stall, so its stalls still halve the rate. A full buffer whose waits vary by over 1/16 was [recognized late or never](bug-varying-waits-hide-full-buffer.md).
 
 ## Details of the limiter
 

@@ -243,6 +243,35 @@ TEST(RequestBackoffTest, RandomLossIsNoRateLimit) {
   EXPECT_FALSE(backoff.has_rate_limit());
 }
 
+/// Polls once a second from `start` on, and answers each request.
+void answer_requests(RequestBackoff& backoff, CounterTime start, Duration duration) {
+  for (CounterTime now = start; now < start + duration; now += 1s) {
+    if (backoff.admit_request(now)) {
+      backoff.handle_valid_reply();
+    }
+  }
+}
+
+TEST(RequestBackoffTest, SilentLimitOfTheExtraPollsIsRetriedOnlyOnce) {
+  RequestBackoff backoff(1s, 0);
+  CounterTime request_time;
+  bool is_blocked = false;
+  int limit_count = 0;
+  for (CounterTime now; now < CounterTime{2h}; now += 250ms) {
+    const bool had_limit = backoff.has_rate_limit();
+    if ((had_limit && now.time_since_epoch() % 1s != 0s) || !backoff.admit_request(now)) {
+      continue;
+    }
+    const Duration gap = now - std::exchange(request_time, now);
+    is_blocked = gap < (is_blocked ? 2s : 500ms);
+    if (!is_blocked) {
+      backoff.handle_valid_reply();
+    }
+    limit_count += backoff.has_rate_limit() && !had_limit ? 1 : 0;
+  }
+  EXPECT_EQ(limit_count, 2);
+}
+
 TEST(RequestBackoffTest, OutagesThatEachEndInAPauseAreNoRateLimit) {
   RequestBackoff backoff(1s, 0);
   CounterTime now;
@@ -255,6 +284,8 @@ TEST(RequestBackoffTest, OutagesThatEachEndInAPauseAreNoRateLimit) {
   }
   EXPECT_OPEN_BUG(backoff.has_rate_limit(), testing::IsFalse(), testing::IsTrue(),
                   "journal/bug-link-flaps-become-rate-limit.md");
+  answer_requests(backoff, CounterTime{1min}, 5min);
+  EXPECT_FALSE(backoff.has_rate_limit());
 }
 
 TEST(RequestBackoffTest, TwoOutagesAndTwoLostRequestsAreNoRateLimit) {
@@ -267,6 +298,8 @@ TEST(RequestBackoffTest, TwoOutagesAndTwoLostRequestsAreNoRateLimit) {
   }
   EXPECT_OPEN_BUG(backoff.has_rate_limit(), testing::IsFalse(), testing::IsTrue(),
                   "journal/bug-link-flaps-become-rate-limit.md");
+  answer_requests(backoff, CounterTime{1min}, 5min);
+  EXPECT_FALSE(backoff.has_rate_limit());
 }
 
 TEST_F(PollingTest, OnlyALastingOutlierIsReported) {

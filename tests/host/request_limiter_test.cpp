@@ -1,57 +1,15 @@
-#include "host/polling/request_limiter.h"
-
 #include <gtest/gtest.h>
 
 #include <algorithm>
-#include <functional>
 #include <random>
 #include <vector>
+
+#include "host/request_limiter_fixture.h"
 
 namespace curlew {
 namespace {
 
 using namespace std::chrono_literals;
-
-class RequestLimiterTest : public testing::Test {
- protected:
-  [[nodiscard]] double get_rate() const { return limiter.get_limit().rate; }
-
-  /// Sends the next request as early as the limit and the demand permit.
-  void add_reply(Duration round_trip, bool follows_loss = false) {
-    now += round_to_duration(1e9 / std::min(get_rate(), demand));
-    limiter.record_reply(
-        {now, now + round_trip, residence_time, follows_loss, server_load, delay_match}, demand,
-        1s);
-  }
-
-  void add_replies(int count, Duration round_trip) {
-    for (int index = 0; index < count; ++index) {
-      add_reply(round_trip);
-    }
-  }
-
-  /// Returns the mean rate of replies during ten hours.
-  double measure_reply_rate(const std::function<Duration()>& draw_round_trip) {
-    int reply_count = 0;
-    for (const CounterTime end_time = now + 10h; now < end_time; ++reply_count) {
-      add_reply(draw_round_trip());
-    }
-    return reply_count / to_seconds(10h);
-  }
-
-  Duration draw_delay(Duration mean) {
-    return round_to_duration(std::exponential_distribution<>()(random_engine) *
-                             to_nanoseconds(mean));
-  }
-
-  RequestLimiter limiter;
-  CounterTime now{1h};
-  double demand = 1;
-  ServerLoad server_load = ServerLoad::kBusy;
-  Duration residence_time = 5us;
-  std::optional<DelayMatch> delay_match;
-  std::mt19937 random_engine{1};
-};
 
 TEST_F(RequestLimiterTest, RandomRepliesKeepTheInvariant) {
   int halving_count = 0;
@@ -217,99 +175,6 @@ TEST_F(RequestLimiterTest, ReportedQueueHalvesTheRateOnlyAfterALoss) {
   add_reply(1ms, true);
   add_reply(1ms);
   EXPECT_EQ(get_rate(), 0.3125);
-}
-
-/// The parameter selects interleaved mode, in which a reply reports the previous request's wait.
-class ReportedWaitTest : public RequestLimiterTest, public testing::WithParamInterface<bool> {
- protected:
-  void SetUp() override { add_replies(10, 100us); }
-
-  void add_waiting_reply(Duration wait, bool follows_loss = false) {
-    const Duration previous_wait = std::exchange(last_wait, wait);
-    residence_time = 5us + (GetParam() ? previous_wait : wait);
-    add_reply(100us + network_delay + wait, follows_loss);
-  }
-
-  Duration last_wait{};
-  Duration network_delay{};
-};
-
-INSTANTIATE_TEST_SUITE_P(Interleaved, ReportedWaitTest, testing::Bool());
-
-TEST_P(ReportedWaitTest, JitterAndRandomLossLeaveTheRegularPolls) {
-  for (const Duration mean_wait : {500us, 2000us, 20'000us}) {
-    constexpr int kReplyCount = 20'000;
-    const CounterTime start_time = now;
-    for (int index = 0; index < kReplyCount; ++index) {
-      add_waiting_reply(draw_delay(mean_wait), random_engine() % 100 == 0);
-    }
-    EXPECT_GT(kReplyCount / to_seconds(now - start_time), 0.85) << mean_wait.count();
-  }
-}
-
-TEST_P(ReportedWaitTest, SpikesLeaveTheExtraPollsBehindANetworkQueue) {
-  server_load = ServerLoad::kUnknown;
-  demand = 10;
-  add_waiting_reply(1ms);
-  for (int index = 0; index < 10'000; ++index) {
-    network_delay = 100us * (index % 30);
-    add_waiting_reply(draw_delay(index % 10 == 0 ? 10ms : 300us), random_engine() % 100 == 0);
-    ASSERT_GE(get_rate(), demand) << index;
-  }
-}
-
-TEST_P(ReportedWaitTest, RepeatedStallsLeaveTheRegularPolls) {
-  for (int stall_index = 0; stall_index < 50; ++stall_index) {
-    // The requests of a stall are all answered at its end.
-    for (Duration wait = 1s * (1 + random_engine() % 5); wait > 0s; wait -= 1s) {
-      add_waiting_reply(wait);
-    }
-    for (int index = 0; index < 15; ++index) {
-      add_waiting_reply(0s);
-      ASSERT_GE(get_rate(), stall_index == 0 ? 0.5 : 1);
-    }
-  }
-}
-
-TEST_P(ReportedWaitTest, FullBufferKeepsTheRateLowUntilRequestsNoLongerWait) {
-  for (int index = 0; index < 5; ++index) {
-    add_waiting_reply(20ms, true);
-  }
-  const CounterTime end_time = now + 25min;
-  for (int index = 0; now < end_time; ++index) {
-    add_waiting_reply(index % 3 == 0 ? 400us : 0us);
-    ASSERT_LE(get_rate(), 0.65) << index;
-  }
-  for (int index = 0; index < 300; ++index) {
-    add_waiting_reply(0us);
-  }
-  EXPECT_EQ(get_rate(), 1.25);
-  // From then on, one long wait is jitter again.
-  add_waiting_reply(400us);
-  add_waiting_reply(15ms);
-  EXPECT_EQ(get_rate(), 1.25);
-}
-
-TEST_P(ReportedWaitTest, JitterOfAnIdleServerDoesNotKeepTheRateLowAfterAFullBuffer) {
-  server_load = ServerLoad::kIdle;
-  for (const auto& [jitter, timeout] : {std::pair{100us, 20min}, std::pair{400us, 35min}}) {
-    for (int index = 0; index < 6; ++index) {
-      add_waiting_reply(20ms, true);
-    }
-    ASSERT_LT(get_rate(), 1);
-    const CounterTime deadline = now + timeout;
-    for (int index = 0; now < deadline; ++index) {
-      add_waiting_reply(index % 5 < 2 ? jitter : 0us);
-    }
-    EXPECT_EQ(get_rate(), 1.25) << jitter.count();
-  }
-}
-
-TEST_P(ReportedWaitTest, GrowingQueueShedsRegularPolls) {
-  for (Duration wait = 100ms; wait < 20s; wait *= 2) {
-    add_waiting_reply(wait);
-  }
-  EXPECT_LT(get_rate(), 0.2);
 }
 
 TEST_F(RequestLimiterTest, SlowServerWithRandomLossIsNoFullBuffer) {

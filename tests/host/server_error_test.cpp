@@ -6,6 +6,7 @@
 
 #include "host/advertised_error.h"
 #include "host/world/host_fixture.h"
+#include "support/open_bug.h"
 
 namespace curlew {
 namespace {
@@ -82,6 +83,15 @@ TEST_F(ServerErrorTest, OldOrMissingReferenceTimestampIsSilent) {
   reply.has_reference_timestamp = false;
   EXPECT_EQ(get_error(), std::nullopt);
   EXPECT_THAT(describe_reply(), HasSubstr("no reference timestamp"));
+}
+
+// The server's root distance has grown with its age, and the host could use that in its place.
+TEST_F(ServerErrorTest, HealthyServerThatLengthensItsPollsKeepsItsVote) {
+  reply.stratum = healthy_state.stratum = 2;
+  reply.reference_age_s = 1024;
+  reply.root_distance = 900us;
+  EXPECT_OPEN_BUG(get_error().has_value(), testing::IsTrue(), testing::IsFalse(),
+                  "journal/declared-healthy-state.md");
 }
 
 TEST_F(ServerErrorTest, DistanceOfAChronyFeedIsNeverReplaced) {

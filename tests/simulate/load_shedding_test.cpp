@@ -158,6 +158,43 @@ TEST(LoadSheddingTest, FleetThatGrowsIntoAnOverloadKeepsNarrowBounds) {
   EXPECT_GT(score_simulation(fleet).fleet.bound_within_target.value(), 0.85);
 }
 
+TEST(LoadSheddingTest, FleetThatGrowsToFiveTimesTheCapacityKeepsNarrowBounds) {
+  sim::Scenario fleet = remove_background_hosts(load_scale_scenario("overload-2000-1ms", 400));
+  for (sim::Server& server : fleet.servers) {
+    server.service_time = server.service_time * 5 / 2;
+  }
+  fleet.duration = 14min;
+  fleet.warmup = 12min;
+  fleet.events =
+      make_test_scenario("{at = '0s', duration = '6m', kind = 'restart', mode = 'reboot'}").events;
+  fleet.events[0].hosts = sim::HostRange{48, 399};
+  EXPECT_OPEN_BUG(score_simulation(fleet).fleet.bound_within_target.value(), testing::Gt(0.85),
+                  testing::AllOf(testing::Gt(0.1), testing::Lt(0.6)),
+                  "journal/bug-late-overload-starves-new-hosts.md");
+}
+
+TEST(LoadSheddingTest, FleetThatStartsBehindFullBuffersWithDequeueTimestampsAnswers) {
+  sim::Scenario scenario = load_scale_scenario("overload-40000-50us", 8);
+  for (sim::Server& server : scenario.servers) {
+    server.buffer_size = 64;
+  }
+  scenario.duration = 3min;
+  scenario.warmup = 2min;
+  EXPECT_OPEN_BUG(score_simulation(scenario).fleet.availability.value(), testing::Gt(0.95),
+                  testing::Lt(0.05), "journal/utilization-control.md");
+}
+
+TEST(LoadSheddingTest, EveryHostBehindShortBuffersWithDequeueTimestampsAnswers) {
+  sim::Scenario fleet = remove_background_hosts(load_scale_scenario("overload-2000-1ms", 200));
+  for (sim::Server& server : fleet.servers) {
+    server.buffer_size = 16;
+  }
+  fleet.duration = 8min;
+  fleet.warmup = 6min;
+  EXPECT_OPEN_BUG(score_simulation(fleet).fleet.availability.value(), testing::Gt(0.95),
+                  testing::Gt(0.6), "journal/utilization-control.md");
+}
+
 TEST(LoadSheddingTest, HostsThatRestartOneByOneReturnToTheirShare) {
   sim::Scenario fleet = remove_background_hosts(load_scale_scenario("overload-40000-50us", 400));
   fleet.duration = 20min;

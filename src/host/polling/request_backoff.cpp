@@ -18,6 +18,10 @@ constexpr Duration kMaxDenyInterval = 1024s;
 /// policy. It is retried after the first of these durations, and from then on after the second.
 constexpr Duration kFirstHoldDuration = 1h;
 constexpr Duration kMaxHoldDuration = 24h;
+/// Outages can give the same silences as a limit. So a limit without a kiss code ends after this
+/// time with valid replies at the regular interval, unless it has returned within as long after its
+/// end.
+constexpr Duration kUnconfirmedLimitDuration = 4min;
 /// An interval this long costs the host answers, and its retries cost the server little. It is held
 /// for kLongIntervalHoldCount replies at most.
 constexpr Duration kLongInterval = 12s;
@@ -73,6 +77,7 @@ bool RequestBackoff::admit_request(CounterTime now) {
 }
 
 void RequestBackoff::handle_rate_kiss() {
+  is_limit_confirmed_ = true;
   consecutive_kiss_count_ += is_last_request_kissed_ ? 0 : 1;
   handle_rate_limit(2 * poll_interval_);
 }
@@ -85,16 +90,25 @@ void RequestBackoff::handle_deny_kiss() {
 void RequestBackoff::handle_valid_reply() {
   consecutive_kiss_count_ = 0;
   if (end_silence()) {
+    is_limit_confirmed_ |= limit_count_ == 0 && last_request_ < retry_end_;
     handle_rate_limit(get_pause_duration());
   } else if (std::exchange(is_denied_, false)) {
     min_interval_ = {};
   } else if (limit_count_ != 0) {
     answered_duration_ += std::max(min_interval_, poll_interval_);
     if (min_interval_ == Duration::zero()) {
-      limit_count_ = answered_duration_ < kMaxHoldDuration ? limit_count_ : 0;
+      expire_limit();
     } else if (answered_duration_ >= get_hold_duration()) {
       decrease_interval();
     }
+  }
+}
+
+void RequestBackoff::expire_limit() {
+  if (answered_duration_ >= (is_limit_confirmed_ ? kMaxHoldDuration : kUnconfirmedLimitDuration)) {
+    limit_count_ = 0;
+    is_limit_confirmed_ = false;
+    retry_end_ = last_request_ + kUnconfirmedLimitDuration;
   }
 }
 

@@ -26,10 +26,12 @@ class RequestBackoff {
   /// Whether the server has denied access, or keeps sending RATE codes at a longer interval.
   [[nodiscard]] bool is_refused() const { return is_denied_ || consecutive_kiss_count_ > 1; }
   [[nodiscard]] bool is_denied() const { return is_denied_; }
-  /// Whether the server has limited this host within about a day.
+  /// Whether the server has limited this host within about a day, or within minutes if an outage
+  /// could explain that.
   [[nodiscard]] bool has_rate_limit() const { return is_denied_ || limit_count_ != 0; }
 
  private:
+  void expire_limit();
   void handle_rate_limit(Duration min_interval);
   void increase_interval(Duration min_interval, Duration max_interval);
   void decrease_interval();
@@ -48,6 +50,9 @@ class RequestBackoff {
   /// How often the server has limited an interval that the host had not just increased.
   int limit_count_ = 0;
   int consecutive_kiss_count_ = 0;
+  /// Whether a kiss code has shown the limit, or it has returned before `retry_end_`.
+  bool is_limit_confirmed_ = false;
+  CounterTime retry_end_ = CounterTime::min();
   bool is_increasing_ = false;
   bool is_last_request_kissed_ = false;
   bool is_denied_ = false;

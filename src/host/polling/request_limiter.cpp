@@ -45,6 +45,9 @@ constexpr double kRecentLossWeight = 1.0 / 8;
 /// A full buffer gives this many waits in a row that differ by at most this fraction.
 constexpr int kStandingWaitCount = 4;
 constexpr int kSteadyWaitDivisor = 16;
+/// If its service times vary, it still gives a long wait to every request. So many of the last 16
+/// such replies then follow a loss.
+constexpr std::size_t kMinQueuedLossCount = 6;
 /// How long a reported wait counts, and a full buffer: longer jitter would pass for load for good.
 constexpr Duration kServerMemory = 30min;
 /// A reported queue counts as full for this many replies after a loss. The clients of a full buffer
@@ -139,8 +142,10 @@ void RequestLimiter::update_rate(const ReplyTiming& reply, double demand, Durati
   const bool has_grown_before =
       std::exchange(has_grown_, measure_delay_growth(delay_s, gap_s) > stable_wait_s + threshold_s);
   const bool is_queue_growing = has_grown_ && (has_grown_before || !may_be_jitter);
+  queued_losses_ = is_queue_reported ? (queued_losses_ << 1).set(0, reply.follows_loss) : 0;
   const bool is_buffer_full = is_queue_reported && lossy_reply_count_ > 0 &&
-                              (steady_wait_count_ == kStandingWaitCount || !may_be_jitter);
+                              (steady_wait_count_ == kStandingWaitCount || !may_be_jitter ||
+                               queued_losses_.count() >= kMinQueuedLossCount);
   // A request from before the last halving shows the load that caused it.
   if ((is_queue_growing || is_buffer_full) && reply.send_time >= last_halving_time_) [[unlikely]] {
     halve_rate(reply, poll_interval, is_buffer_full);

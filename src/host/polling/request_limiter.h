@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <bitset>
 #include <cstddef>
 #include <optional>
 
@@ -41,7 +42,7 @@ struct ReplyTiming {
 ///
 /// A wait that the server reports costs no accuracy, and its jitter and stalls do not grow twice in
 /// a row. So a server that has recently reported one needs two growths in a row, at the threshold
-/// without evidence, or a loss behind a standing wait.
+/// without evidence, a loss behind a standing wait, or frequent losses while every request waits.
 class RequestLimiter {
  public:
   static constexpr double kRateIncrease = 0.05;
@@ -110,6 +111,8 @@ class RequestLimiter {
   Duration last_residence_time_{};
   /// The number of nearly equal residence times up to the last one.
   int steady_wait_count_ = 0;
+  /// Which of the latest replies followed a loss, since the last one without a reported queue.
+  std::bitset<16> queued_losses_;
   /// Until then, the server counts as one that reports waits.
   CounterTime jitter_end_time_ = CounterTime::min();
   /// Until then, `utilization_controller_` uses the reported waits, because the buffer was full.
