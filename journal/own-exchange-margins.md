@@ -77,6 +77,8 @@ A first exchange behind a queue shows only a part of a lie. The next four now ad
 
 **Open:** an honest relay whose ends jump in the same direction now gets a margin. With six relays that redraw both ends within 900 us every 8 s, 171 of 600 s have no answer, against none in 0.6.0.
 `relays-realistic` keeps all answers. `RelaysWhoseEndsJumpBothWaysKeepTrueTimeButCostAnswers` asserts it.
+It has two worlds. Each such jump is also a visible step of a liar that claims to be a relay, and four relays that jump are then two pairs of liars in turns, which the fault model permits.
+A vote that holds in that world must span each relay's earlier intervals, which here reach 900 us on each side before the path's 150 us.
 
 Outside the fault model:
 
