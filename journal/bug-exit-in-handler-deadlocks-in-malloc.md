@@ -6,6 +6,8 @@
 - **Fix.** *A thread that ends a writer in a signal handler allocates nothing.* It asks the write thread, which has another arena, and waits. A close in a handler leaves the writer's memory allocated.
 - **Tests.** `test_stamp_writer_exit.py`.
 
+The first version of the close joined the other threads, whose end returns cached memory to the interrupted arena. With rotation, a fifth of 300 random signals then met the timeout.
+
 The write thread can need the same lock, as with `MALLOC_ARENA_MAX=1`. A wait in a handler therefore ends after 3 s in which no writer waited for its disk, and the buffer is lost as in a kill.
 
 | Option | Result |

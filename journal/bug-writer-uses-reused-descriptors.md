@@ -25,7 +25,7 @@ follows its check by a system call, and a tag follows its `open`.
 release of a port or a lock in a correct program. A private table for the writer's own thread: the
 [`exit` that it can start](bug-writer-outlives-application-threads.md) would have no standard output.
 
-**Test:** `test_stamp_writer_descriptors.py`. The later file in `test_descriptor_reused_during_a_background_write_gets_no_event` is the expected failure.
+**Test:** `test_stamp_writer_descriptors.py`.
 
 The first fix also discarded an intact file if only the pipe was stale, as after `daemon(1, 0)` with a closed standard input. The model tester of that fix
 lost 999 events so. `test_redirecting_a_closed_standard_input_after_a_fork_keeps_the_file` covers it.

@@ -79,4 +79,4 @@ In each row, both worlds give the host the same bytes and the mergers the same o
 | A host loses power, and overloaded mergers miss its last second. | The mergers lose sight of it, and it is rolled back to a snapshot from a second later. | A gap |
 | A writer is killed seconds after the publisher has stopped. | The host is rolled back to a snapshot from between those two. | A gap |
 
-The first two are routine, so the manual still asks for `curlew-index` to be deleted after a rollback. `DowntimeIsAGapUntilAPeerHasObservedTheEndOfTheBoot` has the third.
+The first two are routine, so the manual still asks for `curlew-index` to be deleted after a rollback. `PowerLossWhoseLastSecondsAnOverloadedMergerMissesIsAGap` expects the third.

@@ -69,6 +69,8 @@ void BackgroundThread::repeat_function(std::chrono::nanoseconds interval,
     }
     if (is_stopping_) {
       ++stopped_thread_count;
+      has_stopped_ = true;
+      has_stopped_.notify_all();
       return;
     }
     start_ns = read_posix_clock_ns(CLOCK_MONOTONIC);
@@ -79,6 +81,15 @@ void BackgroundThread::stop_thread() {
   if (thread_.joinable()) {
     is_stopping_ = true;
     wake_thread();
+    if (thread_.get_id() != std::this_thread::get_id()) {
+      has_stopped_.wait(false);
+    }
+  }
+}
+
+BackgroundThread::~BackgroundThread() {
+  stop_thread();
+  if (thread_.joinable()) {
     thread_.get_id() == std::this_thread::get_id() ? thread_.detach() : thread_.join();
   }
 }

@@ -17,7 +17,8 @@ class BackgroundThread {
   BackgroundThread() { ::sem_init(&wake_signal_, 0, 0); }
   BackgroundThread(const BackgroundThread&) = delete;
   BackgroundThread& operator=(const BackgroundThread&) = delete;
-  ~BackgroundThread() { stop_thread(); }
+  /// If the function destroys the object, it must not return.
+  ~BackgroundThread();
 
   /// Throws std::system_error if no thread can be created.
   void start_thread(const char* name, std::chrono::nanoseconds interval,
@@ -29,8 +30,8 @@ class BackgroundThread {
   /// For the function to call: replaces the interval from its current call to its next one.
   void set_next_interval(std::chrono::nanoseconds interval) { next_interval_ = interval; }
 
-  /// Waits for a running call of the function, unless that is the caller. The object must then
-  /// outlive the thread.
+  /// Waits for a running call of the function, unless that is the caller. It does not wait for the
+  /// thread's end, which can need a lock of the allocator.
   void stop_thread();
 
   /// Returns whether the main thread has ended, and only threads of this class remain. Needs /proc.
@@ -44,6 +45,7 @@ class BackgroundThread {
 
   sem_t wake_signal_{};
   std::atomic<bool> is_stopping_ = false;
+  std::atomic<bool> has_stopped_ = false;
   std::optional<std::chrono::nanoseconds> next_interval_;
   std::thread thread_;
 };

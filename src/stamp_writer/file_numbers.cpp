@@ -16,6 +16,7 @@
 
 #include "stamp_format/file_name.h"
 #include "stamp_writer/errno_check.h"
+#include "stamp_writer/signal_safe_wait.h"
 
 namespace curlew {
 namespace {
@@ -85,6 +86,7 @@ int raise_number_file(int descriptor, std::uint64_t file_number) {
     std::string text = std::to_string(std::max(file_number, read_number_file(descriptor))) + '\n';
     text.insert(0, sizeof(NumberText) - text.size(), '0');
     // A write in place, within one sector, leaves the old or the new number after a power loss.
+    const BlockingCallScope blocking_call;
     errno = EIO;  // For a short write.
     if (TEMP_FAILURE_RETRY(::pwrite(descriptor, text.data(), text.size(), line.l_start)) !=
         line.l_len) {
@@ -147,8 +149,9 @@ std::uint64_t read_recorded_number(const WriterDirectory& directory) {
 OwnedDescriptor record_next_file_number(const WriterDirectory& directory, std::uint64_t file_number,
                                         bool has_lock) {
   if (has_lock) {
-    ::fsetxattr(directory.get_number(), get_number_attribute(directory).c_str(), &file_number,
-                sizeof file_number, 0);
+    const std::string name = get_number_attribute(directory);
+    const BlockingCallScope blocking_call;
+    ::fsetxattr(directory.get_number(), name.c_str(), &file_number, sizeof file_number, 0);
   }
   OwnedDescriptor descriptor = open_number_file(directory);
   if (descriptor.is_empty()) {

@@ -79,6 +79,7 @@ OwnedDescriptor WriterDirectory::open_file(const std::string& name, int flags) c
 
 std::optional<struct stat> WriterDirectory::find_name(const std::string& name) const {
   struct stat status {};
+  const BlockingCallScope blocking_call;
   if (::fstatat(get_number(), name.c_str(), &status, AT_SYMLINK_NOFOLLOW) == 0) {
     return status;
   }

@@ -1,11 +1,12 @@
 #include "stamp_source/rollback_detector.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include <random>
 #include <set>
 
 #include "stamp_source/source_observer.h"
+#include "support/open_bug.h"
 
 namespace curlew {
 namespace {
@@ -314,6 +315,12 @@ class UnobservedRebootTest : public testing::Test {
 TEST_F(UnobservedRebootTest, ObservedPowerLossGivesNoGap) {
   observe_first_boot(detector_, 99);
   EXPECT_TRUE(list_gaps().empty());
+}
+
+TEST_F(UnobservedRebootTest, PowerLossWhoseLastSecondsAnOverloadedMergerMissesIsAGap) {
+  observe_first_boot(detector_, 98);
+  EXPECT_OPEN_BUG(list_gaps(), testing::IsEmpty(), testing::SizeIs(1),
+                  "journal/stream-rollback.md");
 }
 
 TEST_F(UnobservedRebootTest, ListingThatIsFirstReadAfterTheRebootIsNoObservation) {

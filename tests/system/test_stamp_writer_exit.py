@@ -51,6 +51,22 @@ def test_exit_ends_if_the_writer_needs_the_interrupted_arena(tmp_path: Path, end
     assert result.returncode == signal.SIGPIPE
 
 
+def test_close_in_a_handler_does_not_wait_for_the_end_of_a_thread(tmp_path: Path) -> None:
+    """At its end, the sync thread returns the first file's memory to the interrupted arena."""
+    rotation = """
+  if (curlew_close_stamp_file(file)) return 1;
+  const curlew_stamp_file_options options{.max_file_size = 1 << 20, .max_file_age_ns = 1};
+  if (curlew_create_stamp_writer("feed", &options, &file)) return 1;
+  const curlew_stamp first_stamp{1, 0, 9000};
+  if (curlew_append_stamp(file, &first_stamp, 5000)) return 1;
+  while (access("feed.00000000", F_OK) != 0) usleep(10000);
+"""
+    program = compile_program(tmp_path, INTERRUPTED_ALLOCATOR % (rotation + ENDINGS["close"]))
+    assert run_program(program, cwd=tmp_path, timeout=60).returncode == signal.SIGPIPE
+    event_ids, is_complete = merge_event_ids(*tmp_path.glob("feed.*"))
+    assert (sorted(event_ids), is_complete) == (list(range(5001)), True)
+
+
 def test_exit_in_a_handler_waits_for_a_slow_disk(tmp_path: Path) -> None:
     program = compile_program(tmp_path, INTERRUPTED_ALLOCATOR % ENDINGS["exit"])
     # Each thread's first write is slower than the timeout.
