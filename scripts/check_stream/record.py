@@ -127,7 +127,7 @@ def decode_manifest(data: bytes) -> Manifest:
             file_id = read_fields("QQ")
             read_string()
             manifest.progress[name, file_id] = read_fields("8xQQ8x")[::-1]
-            stream.read(16 * read_fields("I")[0] + 24)  # The skipped ranges, offsets and listing.
+            stream.read(16 * read_fields("I")[0] + 32)  # The skipped ranges, offsets and listing.
         for _ in range(*read_fields("I")):
             read_string()
         read_fields("QBqQqBq")

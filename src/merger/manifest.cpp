@@ -71,10 +71,12 @@ void join_source(MergedSource& source, const MergedSource& other) {
     const bool is_new = source.find_file(other_file.id) == nullptr;
     MergedFile& file = source.get_file(other_file.id);
     const auto required_end = std::max(file.required_end_offset, other_file.required_end_offset);
+    const auto unread_end = std::max(file.unread_end_offset, other_file.unread_end_offset);
     if (is_new || is_preferred(other_file, file)) {
       file = other_file;
     }
     file.required_end_offset = required_end;
+    file.unread_end_offset = unread_end;
   }
   for (const std::string& file_name : other.unfinished_file_names) {
     source.add_unfinished_file(file_name);
@@ -87,7 +89,8 @@ bool includes_source(const MergedSource& source, const MergedSource& other) {
          std::ranges::all_of(other.files, [&source](const MergedFile& other_file) {
            const MergedFile* file = source.find_file(other_file.id);
            return file != nullptr && !is_preferred(other_file, *file) &&
-                  file->required_end_offset >= other_file.required_end_offset;
+                  file->required_end_offset >= other_file.required_end_offset &&
+                  file->unread_end_offset >= other_file.unread_end_offset;
          });
 }
 

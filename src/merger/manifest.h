@@ -67,6 +67,9 @@ struct MergedFile {
   std::uint64_t checked_end_offset = 0;
   /// Of the listing that had the last merged block; 0 in version 1.
   std::int64_t listing_watermark_ns = 0;
+  /// Late blocks up to here were listed, and could not be read. They are required once the source
+  /// has a gap instead.
+  std::uint64_t unread_end_offset = 0;
 
   /// The greater of two revisions of a file has the first byte that only one of them has.
   [[nodiscard]] std::strong_ordering compare_merged_bytes(const MergedFile& other) const;

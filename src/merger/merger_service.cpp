@@ -113,7 +113,7 @@ class ThreadedMerger final : public MergerService {
   }
 
  private:
-  /// Writes nothing, so a refused start changes nothing.
+  /// Stores no record, so a refused start changes no setting.
   Result<> load_stream() {
     CURLEW_ASSIGN_OR_RETURN(peers_, MergerSet::create(options_.merger_locations,
                                                       options_.credentials, options_.merger_index));

@@ -1,5 +1,7 @@
 #include "merger/peer_monitor.h"
 
+#include "merger/stream_start.h"
+
 namespace curlew {
 
 Result<> PeerMonitor::fetch_settings(std::size_t merger_index, const MergerStatus* status) {
@@ -43,6 +45,12 @@ Result<> PeerMonitor::poll_peers() {
   }
   state_.tracker->update_scheduler(*state_.scheduler);
   const StreamSettings& settings = state_.tracker->get_settings();
+  if (const auto index = settings.is_refilling
+                             ? find_overriding_peer(state_.options, settings,
+                                                    context_.peers->get_statuses(std::nullopt))
+                             : std::nullopt) {
+    return make_failure("merger {} has another slice length, which the next start adopts", *index);
+  }
   state_.log.report_condition(
       "past slices", settings.unconfirmed_end_slice <= settings.first_slice
                          ? ""

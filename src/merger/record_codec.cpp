@@ -44,7 +44,8 @@ void visit_fields(MaybeConst<MergedFile> auto& file, auto& visitor) {
   } else {
     // The difference is nearly always 0, which compresses to nothing.
     std::uint64_t required_size = file.required_end_offset - file.end_offset;
-    visitor(file.skipped_ranges, required_size, file.checked_end_offset, file.listing_watermark_ns);
+    visitor(file.skipped_ranges, required_size, file.checked_end_offset, file.listing_watermark_ns,
+            file.unread_end_offset);
     if constexpr (!std::is_const_v<std::remove_reference_t<decltype(file)>>) {
       file.required_end_offset = file.end_offset + required_size;
     }

@@ -215,6 +215,19 @@ Result<std::optional<StreamSettings>> SliceStore::read_settings() const {
   return read_stream_record<StreamSettings>(directory_ / kSettingsFileName);
 }
 
+Result<std::filesystem::path> SliceStore::move_stream_aside() const {
+  const auto target = directory_ / fmt::format(".replaced.{:016x}", draw_random_id());
+  CURLEW_RETURN_IF_ERROR(create_subdirectory(target));
+  // A start after a crash in between finds the settings, and repeats this.
+  for (const std::string_view name : {kStatusFileName, kSliceDirectoryName, kSettingsFileName}) {
+    if (std::error_code error; exists(directory_ / name, error)) {
+      CURLEW_RETURN_IF_ERROR(rename_path(directory_ / name, target / name));
+      CURLEW_RETURN_IF_ERROR(sync_directory(directory_));
+    }
+  }
+  return target;
+}
+
 Result<> SliceStore::write_settings(const StreamSettings& settings) const {
   CURLEW_RETURN_IF_ERROR(
       replace_durably(directory_ / kSettingsFileName, encode_stream_record(settings)));

@@ -70,6 +70,8 @@ class SliceStore {
   [[nodiscard]] static Result<SliceStore> open_directory(const std::filesystem::path& directory);
 
   [[nodiscard]] Result<std::optional<StreamSettings>> read_settings() const;
+  /// Moves all files of the stream to a new hidden directory, which it returns.
+  [[nodiscard]] Result<std::filesystem::path> move_stream_aside() const;
   [[nodiscard]] Result<> write_settings(const StreamSettings& settings) const;
   [[nodiscard]] Result<> write_observations(const StreamObservations& observations) const;
   /// The status is not synced.

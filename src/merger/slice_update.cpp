@@ -268,7 +268,8 @@ class SliceUpdate {
         if (replaced_ends_.contains(id)) {
           file = {.id = id,
                   .required_end_offset = file.required_end_offset,
-                  .checked_end_offset = file.checked_end_offset};
+                  .checked_end_offset = file.checked_end_offset,
+                  .unread_end_offset = file.unread_end_offset};
         }
         add_merged_blocks(file, blocks.ranges, blocks.end_offset, blocks.losses);
         file.listing_watermark_ns = blocks.listing_watermark_ns;
@@ -277,23 +278,35 @@ class SliceUpdate {
         SourceOutcome& outcome = get_outcome(blocks.source_index);
         outcome.error = describe_error(blocks);
         outcome.has_timed_out = outcome.has_timed_out || blocks.has_timed_out;
-        // A complete slice cannot wait, because the publisher may prune the only trace of the file.
-        if (blocks.is_file_gone ||
-            (blocks.is_absent && get_source(sources_[blocks.source_index].name).get_state() ==
-                                     SourceState::kComplete)) {
-          MergedFile& file = get_source(sources_[blocks.source_index].name).get_file(id);
-          file.name =
-              file.name.empty() ? get_final_file_name(blocks.ranges[0].file.name) : file.name;
-          require_bytes(file, blocks.ranges.back().end_offset);
-        } else {
-          unread_indexes_.insert(blocks.source_index);
-        }
+        record_unmerged_blocks(blocks);
       }
     }
     if (merged) {
       NameLookup lookup{std::span(manifest_.sources)};
       for (const auto& [file, event_count] : merged->event_counts) {
         lookup.find_element(file.source)->get_file(file.id).event_count = event_count;
+      }
+    }
+  }
+
+  void record_unmerged_blocks(const NewBlocks& blocks) {
+    MergedSource& source = get_source(sources_[blocks.source_index].name);
+    // A complete slice cannot wait, because the publisher may prune the only trace of the file.
+    const bool is_lost =
+        blocks.is_file_gone || (blocks.is_absent && source.get_state() == SourceState::kComplete);
+    if (!is_lost) {
+      unread_indexes_.insert(blocks.source_index);
+    }
+    if (is_lost ||
+        (source.coverage == SourceState::kComplete && source.name == blocks.source_name)) {
+      const ListedFile& listed = blocks.ranges.front().file;
+      const std::uint64_t end_offset = blocks.ranges.back().end_offset;
+      MergedFile& file = source.get_file(listed.get_id());
+      file.name = file.name.empty() ? get_final_file_name(listed.name) : file.name;
+      if (is_lost) {
+        require_bytes(file, end_offset);
+      } else {
+        file.unread_end_offset = std::max(file.unread_end_offset, end_offset);
       }
     }
   }
@@ -333,6 +346,9 @@ class SliceUpdate {
       source.version_watermark_ns = listing.watermark_ns;
       outcome.version = listing.version;
       for (MergedFile& file : source.files) {
+        if (file.unread_end_offset > file.checked_end_offset) {
+          require_bytes(file, file.unread_end_offset);
+        }
         if (!has_gap && file.id != get_rollback_file_id(listing.version.index_id)) {
           clear_file_gap(file);
         }

@@ -72,12 +72,29 @@ Result<std::optional<StreamSettings>> find_own_stream(const SliceStore& store,
 
 }  // namespace
 
+std::optional<std::size_t> find_overriding_peer(const MergerOptions& options,
+                                                const StreamSettings& own,
+                                                std::span<const MergerSet::Status> statuses) {
+  const auto peer = std::ranges::find_if(statuses, [&own](const MergerSet::Status& status) {
+    return status && !status->is_refilling && status->grid != own.grid;
+  });
+  return !options.slice_length && own.is_refilling && peer != statuses.end()
+             ? std::optional<std::size_t>(peer - statuses.begin())
+             : std::nullopt;
+}
+
 Result<FoundStream> find_stream(const MergerOptions& options, const SliceStore& store,
                                 MergerSet& peers, std::int64_t now_ns) {
   FoundStream found;
   const std::vector<MergerSet::Status> statuses = peers.fetch_statuses(std::nullopt);
   const auto peer = std::ranges::find(statuses, true, &MergerSet::Status::has_value);
   CURLEW_ASSIGN_OR_RETURN(found.start.stored, store.read_settings());
+  if (found.start.stored && find_overriding_peer(options, *found.start.stored, statuses)) {
+    CURLEW_ASSIGN_OR_RETURN(const auto directory, store.move_stream_aside());
+    options.log_message(fmt::format("the slices of another length than the peers' are now in {}",
+                                    directory.string()));
+    found.start.stored.reset();
+  }
   CURLEW_ASSIGN_OR_RETURN(const auto own, find_own_stream(store, found.start.stored));
   const SliceGrid default_grid = own                      ? own->grid
                                  : peer != statuses.end() ? (*peer)->grid

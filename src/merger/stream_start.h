@@ -19,7 +19,8 @@ struct FoundStream {
   std::vector<StreamSettings> peer_settings;
 };
 
-/// Takes them from the settings, or else from the stored slices and the peers. Writes nothing.
+/// Takes them from the settings, or else from the stored slices and the peers. Writes nothing,
+/// except that it moves a stream aside for find_overriding_peer().
 [[nodiscard]] Result<FoundStream> find_stream(const MergerOptions& options, const SliceStore& store,
                                               MergerSet& peers, std::int64_t now_ns);
 
@@ -27,5 +28,11 @@ struct FoundStream {
 /// If the sources' watermarks are far behind `now_ns`, it takes their time instead.
 [[nodiscard]] std::int64_t choose_first_slice(SourceSet& sources, std::size_t source_count,
                                               SliceGrid grid, std::int64_t now_ns);
+
+/// Returns a peer whose slice length replaces that of `own`, which this merger has chosen by
+/// default and has never compared with its peers'.
+[[nodiscard]] std::optional<std::size_t> find_overriding_peer(
+    const MergerOptions& options, const StreamSettings& own,
+    std::span<const MergerSet::Status> statuses);
 
 }  // namespace curlew

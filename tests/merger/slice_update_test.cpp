@@ -55,6 +55,22 @@ TEST_F(DamagedBlockTest, GapBecomesCompleteOnlyIfNoBlockWasOmitted) {
             SourceState::kComplete);
 }
 
+TEST_F(DamagedBlockTest, UnreadLateBlockGivesAGapOnceTheSourceHasLostIt) {
+  StoredRevision revision = make_revision(true, SourceState::kComplete, 300);
+  listing_.ranges[0].end_offset = 500;
+  ON_CALL(io_, merge_revision).WillByDefault([](auto, auto blocks) {
+    blocks[0].error = "status 500";
+    return std::nullopt;
+  });
+  revision.manifest = update_from({revision}).value();
+  EXPECT_EQ(revision.manifest.get_state(), SourceState::kComplete);
+  listing_ = {.version = {.index_id = 3}, .watermark_ns = 20, .has_gap = true};
+  EXPECT_EQ(update_from({revision}).value().get_state(), SourceState::kGap);
+  // A new index with --since declares that the host has every event.
+  listing_.has_gap = false;
+  EXPECT_EQ(update_from({revision}).value().get_state(), SourceState::kComplete);
+}
+
 TEST_F(DamagedBlockTest, JoinTakesTheRevisionWithTheBlock) {
   const StoredRevision whole = make_revision(false, SourceState::kComplete, 300);
   EXPECT_EQ(update_from({make_revision(true, SourceState::kGap, 200), whole}).value().data,

@@ -20,6 +20,7 @@ def merge_one_file(stream: DirectoryStream) -> Path:
     stream.start_publishers()
     stream.start_mergers()
     wait_until(stream.list_merged_files, "the file")
+    stream.wait_for_states(["complete"] * 20)  # A caller may kill their only owner.
     return stream.directory / "a/feed.stamps"
 
 

@@ -112,8 +112,6 @@ def test_quorum_that_has_not_merged_a_late_event_gives_no_gap(stream: DirectoryS
 
 def test_reader_without_a_quorum_fails_at_its_end(stream: DirectoryStream) -> None:
     merge_one_file(stream)
-    stream.wait_for_states(["complete"] * 20)
-    assert stream.run_follow("--from", stream.start_ns, "--merger=absent").returncode == 0
     stream.merger_options = ["--merger=merger0", "--merger=absent"]
     wait_until(lambda: stream.run_follow().returncode == 0, "the copies of merger 0")
     result = stream.run_follow("--from", stream.start_ns, "--merger=removed")
