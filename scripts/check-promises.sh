@@ -8,7 +8,7 @@ scripts_directory=$(realpath "$(dirname "$0")")
 if [[ ! -v CURLEW_BUILD_DIRECTORY ]]; then
   "$scripts_directory/install-packages.sh" check unpacked
   "$scripts_directory/build.sh"
-  cmake --build "$scripts_directory/../build" --target nic_mock >&2
+  cmake --build "$scripts_directory/../build" --target nic_mock suspend_mock >&2
 fi
 export PYTHONPATH=$scripts_directory:$scripts_directory/../tests/system
 PYTHONPATH+=:$scripts_directory/../python

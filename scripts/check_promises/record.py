@@ -30,6 +30,7 @@ class Answer(NamedTuple):
     counter: int  # 0 for a read through now(), which has no rate either.
     rate_ppb: float
     rate_bound_ppb: float
+    is_proved: bool  # False if the answer is, or may be, `route_compensated`.
 
     @property
     def is_converted(self) -> bool:

@@ -12,8 +12,8 @@ import pytest
 from programs import BUILD_DIRECTORY, SOURCE_DIRECTORY, run_program
 
 # Indexes into a window of a .reads file, and into one of its answers.
-COMPENSATED_COUNT, FIRST_ANSWER = 5, 6
-EARLIEST, LATEST, RATE = 4, 5, 7
+ANSWER_COUNT, COMPENSATED_COUNT, FIRST_ANSWER = 3, 5, 6
+AFTER, EARLIEST, LATEST, RATE, IS_PROVED = 1, 4, 5, 7, 9
 HOST = "local.liars-edge"
 
 
@@ -82,6 +82,21 @@ def test_oversized_bound_or_wrong_rate_fails(record: Path, field_index: int, rul
 
     edit_lines(record, f"{HOST}.*.reads", increase_field)
     assert_check_fails(record, f"VIOLATION of {rule} on {HOST}")
+
+
+@pytest.mark.parametrize("is_proved", [False, True])
+def test_only_a_flagged_answer_may_miss_beside_flagged_ones(record: Path, is_proved: bool) -> None:
+    edited_windows: list[list[Any]] = []
+
+    def edit_one_window(window: list[Any]) -> None:
+        if window[FIRST_ANSWER:] and not edited_windows:
+            edited_windows.append(window)
+            window[ANSWER_COUNT] = window[COMPENSATED_COUNT] = 1
+            answer = window[FIRST_ANSWER]
+            answer[EARLIEST], answer[IS_PROVED] = answer[AFTER] + 1, is_proved
+
+    edit_lines(record, f"{HOST}.*.reads", edit_one_window)
+    assert (f"VIOLATION of coverage on {HOST}" in run_check("check", record).stdout) == is_proved
 
 
 def test_lost_event_moved_event_and_absent_claims_are_reported(record: Path) -> None:

@@ -32,6 +32,11 @@ def check_bound(record: Record, truth: GroundTruth) -> Verdict:
     verdict.require_count(period_count, "rate bounds compared with the true rate")
     verdict.require_faults(record, "server kill", "server pause", "host cut-off", "one-way detour")
     verdict.require_faults(
+        record, *(f"suspend, daemon {state}" for state in ("running", "paused", "dead"))
+    )
+    default_count = sum(not host["is_interleaved"] for host in truth.hosts.values())
+    verdict.require_count(default_count, "hosts without interleaved mode")
+    verdict.require_faults(
         record, "changed configuration", "corrected configuration", "disproved declarations"
     )
     verdict.require_faults(
@@ -69,7 +74,9 @@ def check_coverage(record: Record, truth: GroundTruth, host: str, verdict: Verdi
         if misses := [answer for answer in window.extremes if not truth.is_covered(host, answer)]:
             uncovered_count += window.answer_count
             example = example or misses[0]
-            has_proved_miss |= not window.compensated_count
+            has_proved_miss |= not window.compensated_count or any(
+                answer.is_proved for answer in misses
+            )
     verdict.require(answer_count >= MIN_ANSWER_COUNT, f"{MIN_ANSWER_COUNT} answers on {host}")
     if example:
         coverage = 1 - uncovered_count / answer_count
@@ -105,7 +112,7 @@ def _find_counter_changes(record: Record, host: str) -> list[int]:
     times_ns = []
     is_changing = False
     for event in record.find_events("daemon_start", "fault", "status", subject=host):
-        is_changing |= event.get("fault") == "changed counter"
+        is_changing |= event.get("fault") in ("changed counter", "stopped counter")
         if is_changing or event.get("has_new_page"):
             times_ns.append(event["time_ns"])
         is_changing &= event["kind"] != "status"

@@ -35,7 +35,8 @@ def check_liars(record: Record, truth: GroundTruth) -> Verdict:
         for name, host in truth.hosts.items()
         if host["lie"] == _CONTROL_LIE and not host["has_faults"]
     }
-    answer_count = period_count = replayed_count = 0
+    answer_count = period_count = 0
+    replayed_counts = {False: 0, True: 0}
     for name, host in truth.hosts.items():
         if host["lie"] == _CONTROL_LIE:
             continue
@@ -48,18 +49,18 @@ def check_liars(record: Record, truth: GroundTruth) -> Verdict:
             common_periods = sorted(periods.keys() & control.keys())
             verdict.require(common_periods, f"answers of a control host beside {name}")
             period_count += len(common_periods)
-            rows = [
-                row
-                for event in record.find_events("replay", subject=name)
-                for row in event["widths_ns"]
-            ]
             for period in common_periods:
                 _compare_period(truth, name, periods[period], control[period], verdict)
-            _compare_replays(name, rows, verdict)
-            replayed_count += len(rows)
+        for event in record.find_events("replay", subject=name):
+            # Random faults can meet open bugs of this promise, and the tests run the short form.
+            if not host["has_faults"] or record.has_role("full"):
+                _compare_replays(name, event["widths_ns"], verdict)
+                replayed_counts[host["has_faults"]] += len(event["widths_ns"])
     verdict.require_count(answer_count, f"answers under {len(told_lies)} kinds of lie")
     verdict.require_count(period_count, "periods compared with a host whose liars are silent")
-    verdict.require_count(replayed_count, "widths compared with a replay without the liars")
+    verdict.require_count(replayed_counts[False], "widths compared with a replay without the liars")
+    if record.has_role("full"):
+        verdict.require_count(replayed_counts[True], "such widths of hosts with faults")
     return verdict
 
 

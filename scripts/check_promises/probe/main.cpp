@@ -21,7 +21,10 @@
 #include <ctime>
 #include <iostream>
 #include <optional>
+#include <span>
 #include <thread>
+#include <utility>
+#include <vector>
 
 #include "curlew/clock.h"
 #include "curlew/system_time_converter.h"
@@ -32,7 +35,9 @@ constexpr std::chrono::milliseconds kWindowLength{500};
 // Frequent enough to get a restarted daemon's first estimate, which lasts about 40 ms.
 constexpr std::int64_t kBurstsPerSecond = 200;
 constexpr std::chrono::microseconds kBurstInterval{1'000'000 / kBurstsPerSecond};
-constexpr std::size_t kCriterionCount = 8;
+constexpr std::size_t kCriterionCount = 10;
+// No daemon sets and clears the flag within this time.
+constexpr std::int64_t kMaxFlagIntervalNs = 1'000'000;
 
 volatile std::sig_atomic_t is_stop_requested = 0;
 
@@ -41,6 +46,7 @@ struct Answer {
   std::int64_t before_ns = 0;
   curlew::Reading reading;
   std::int64_t after_ns = 0;
+  bool is_proved = false;
 };
 
 class Window {
@@ -55,14 +61,17 @@ class Window {
           (reading.time_ns | reading.earliest_ns | reading.latest_ns) != 0 ? 1 : 0;
       return;
     }
-    const std::array<std::int64_t, kCriterionCount> scores{-read_count_,
-                                                           reading.earliest_ns - answer.after_ns,
-                                                           answer.before_ns - reading.latest_ns,
-                                                           reading.time_ns - answer.after_ns,
-                                                           answer.before_ns - reading.time_ns,
-                                                           reading.get_bound_ns(),
-                                                           answer.floor_ns - reading.time_ns,
-                                                           read_count_};
+    const std::array<std::int64_t, kCriterionCount> scores{
+        -read_count_,
+        reading.earliest_ns - answer.after_ns,
+        answer.before_ns - reading.latest_ns,
+        reading.time_ns - answer.after_ns,
+        answer.before_ns - reading.time_ns,
+        reading.get_bound_ns(),
+        answer.floor_ns - reading.time_ns,
+        read_count_,
+        answer.is_proved ? reading.earliest_ns - answer.after_ns : INT64_MIN,
+        answer.is_proved ? answer.before_ns - reading.latest_ns : INT64_MIN};
     for (std::size_t index = 0; index < kCriterionCount; ++index) {
       if (answer_count_ == 0 || scores[index] > max_scores_[index]) {
         max_scores_[index] = scores[index];
@@ -77,11 +86,11 @@ class Window {
     std::cout << std::fixed << '[' << start_ns_ << ',' << end_ns_ << ',' << read_count_ << ','
               << answer_count_ << ',' << leaked_number_count_ << ',' << compensated_count_;
     if (answer_count_ > 0) {
-      for (const auto& [floor_ns, before_ns, reading, after_ns] : extremes_) {
+      for (const auto& [floor_ns, before_ns, reading, after_ns, is_proved] : extremes_) {
         std::cout << ",[" << before_ns << ',' << after_ns << ',' << floor_ns << ','
                   << reading.time_ns << ',' << reading.earliest_ns << ',' << reading.latest_ns
                   << ',' << reading.counter << ',' << reading.rate_ppb << ','
-                  << reading.rate_bound_ppb << ']';
+                  << reading.rate_bound_ppb << ',' << is_proved << ']';
       }
     }
     std::cout << "]\n" << std::flush;
@@ -126,6 +135,7 @@ Answer convert_system_time(curlew::SystemTimeConverter& converter) {
   std::this_thread::sleep_for(std::chrono::microseconds{300});
   answer.reading = converter.convert_system_time(system_time_ns);
   answer.reading.counter = 0;
+  answer.is_proved = !answer.reading.route_compensated;
   return answer;
 }
 
@@ -141,9 +151,31 @@ curlew::Reading read_inline(const curlew::Clock& clock) {
           .latest_ns = stamp->latest_ns};
 }
 
+// now() has no flag. Its answer counts as proved between two proved answers of read() that are
+// close.
+void mark_proved_answers(std::span<Answer> answers) {
+  std::size_t first_index = 0;
+  for (std::size_t index = 0; index < answers.size(); ++index) {
+    Answer& answer = answers[index];
+    if (answer.reading.counter == 0) {
+      continue;
+    }
+    answer.is_proved = answer.reading.has_time() && !answer.reading.route_compensated;
+    const Answer& first = answers[std::exchange(first_index, index)];
+    if (first.is_proved && answer.is_proved &&
+        answer.after_ns - first.before_ns < kMaxFlagIntervalNs) {
+      for (Answer& between : answers.first(index).subspan(&first - answers.data())) {
+        between.is_proved = true;
+      }
+    }
+  }
+}
+
 // The first and the last read use read(), and the others now().
 void run_burst(const curlew::Clock& clock, std::atomic_ref<std::int64_t> floor,
                std::int64_t read_count, Window& window) {
+  std::vector<Answer> answers;
+  answers.reserve(read_count);
   Answer answer{.reading = {}, .after_ns = read_true_ns()};
   for (std::int64_t index = 0; index < read_count; ++index) {
     // The first answer after an unsynchronized read needs its rate too.
@@ -156,7 +188,11 @@ void run_burst(const curlew::Clock& clock, std::atomic_ref<std::int64_t> floor,
     while (expected_ns < answer.reading.time_ns &&
            !floor.compare_exchange_weak(expected_ns, answer.reading.time_ns)) {
     }
-    window.add_read(answer);
+    answers.push_back(answer);
+  }
+  mark_proved_answers(answers);
+  for (const Answer& marked_answer : answers) {
+    window.add_read(marked_answer);
   }
 }
 

@@ -14,7 +14,7 @@ ROUTE_FLOORS: dict[str, bool | str] = {"proved": False, "carried": True, "quiet"
 def make_server_tables(addresses: list[Address], **keys: object) -> list[Table]:
     """Names the servers by index, so another list gives the same names to other servers."""
     return [
-        {"name": f"server{index}", "address": f"{host}:{port}", "interleaved": True, **keys}
+        {"name": f"server{index}", "address": f"{host}:{port}", **keys}
         for index, (host, port) in enumerate(addresses)
     ]
 

@@ -124,7 +124,7 @@ _RELAY_SITE_PLANS = (
 
 # These need no server that reads the system clock.
 CLOCK_HOST_PLANS = (
-    HostPlan("routes", private_network.LIE, _ROUTE_STEPS, route_floors=True),
+    HostPlan("routes", private_network.LIE, _ROUTE_STEPS, route_floors=True, is_interleaved=True),
     HostPlan("groups", private_network.LIE, _GROUP_STEPS),
     HostPlan(
         "queues",
@@ -202,6 +202,23 @@ HOST_PLANS = (
         for name in ("carried", "quiet")
     ),
     HostPlan("holdover", "opposite", [steps.exhaust_holdover], rate_ppm=-90),
+    HostPlan("drift-holdover", "edge", [steps.exhaust_holdover], rate_ppm=25, has_drift=True),
+    HostPlan(
+        "drift-faults",
+        "sine",
+        [steps.back_up_disk, steps.pause_daemon, *[_apply_any_fault] * 4],
+        rate_ppm=-60,
+        has_drift=True,
+    ),
+    HostPlan(
+        "suspends",
+        "edge",
+        [partial(steps.suspend_host, daemon_state=name) for name in ("running", "paused", "dead")],
+        rate_ppm=80,
+        has_drift=True,
+        can_suspend=True,
+        repeats_steps=False,
+    ),
     HostPlan(
         "failing-disk",
         "noise",

@@ -7,6 +7,7 @@ import os
 import signal
 import sys
 import time
+import zlib
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from functools import cached_property
@@ -19,7 +20,7 @@ from check_promises.workload import private_network
 from check_promises.workload.audits import record_audits
 from check_promises.workload.authenticated_servers import AuthenticatedServers
 from check_promises.workload.configuration import Configuration, Table, make_server_tables
-from check_promises.workload.runtime_files import write_counter_table
+from check_promises.workload.runtime_files import write_counter_table, write_drifting_table
 from check_promises.workload.servers import SERVER_COUNT, ServerPorts
 from check_promises.workload.session import Session
 from check_promises.workload.shared_memory import create_structure
@@ -45,6 +46,9 @@ class HostPlan:
     steps: Sequence[Step] = ()  # Without steps, the daemon runs undisturbed.
     liar_count: int = 2
     rate_ppm: int | None = None  # Selects a table counter, which can reboot, over the real one.
+    has_drift: bool = False  # The table counter's rate oscillates around `rate_ppm`.
+    can_suspend: bool = False  # Needs `has_drift`, whose table has a knot every few seconds.
+    is_interleaved: bool | None = None  # By default, the seed selects the mode.
     has_relay: bool = False  # Its packets pass the check's own UDP relays.
     route_floors: bool | str = False  # Applies to each file that does not set route_floors.
     has_nts: bool = False  # The honest servers are then the host's own.
@@ -58,6 +62,14 @@ class HostPlan:
     @property
     def has_private_network(self) -> bool:
         return self.lie == private_network.LIE
+
+    @property
+    def is_replayed(self) -> bool:
+        """With faults, that needs a configuration that stays the same, and its liars first."""
+        # Hosts with the NIC mock show journal/bug-liars-widen-short-run.md.
+        return not self.steps or not (
+            self.has_private_network or self.host_type or self.has_nic_mock
+        )
 
 
 class Host:
@@ -100,7 +112,13 @@ class Host:
         keys |= configuration.top_level_keys
         if keys.get("route_floors"):
             self.session.recorder.add_event("route_floors_enabled", self.name)
-        new_path.write_text(Configuration(configuration.servers, keys).format_toml())
+        servers = [
+            {"interleaved": True} | table
+            if self._is_interleaved() and table.get("protocol", "ntp") == "ntp"
+            else table
+            for table in configuration.servers
+        ]
+        new_path.write_text(Configuration(servers, keys).format_toml())
         new_path.replace(self.directory / "curlewd.toml")
 
     def add_fault(self, fault: str) -> None:
@@ -109,6 +127,13 @@ class Host:
     def get_daemon_id(self) -> int:
         assert self._daemon
         return self._daemon.pid
+
+    def list_process_ids(self) -> list[int]:
+        return [item.pid for item in (self._daemon, self.claim_probe, *self._probes) if item]
+
+    def get_suspend_path(self) -> Path:
+        """Returns the file of tests/system/suspend_mock."""
+        return self.runtime_directory / "suspended-seconds"
 
     def add_to_record(self, is_remote: bool = False) -> None:
         recorder = self.session.recorder
@@ -120,6 +145,7 @@ class Host:
             lie=self.plan.lie,
             has_faults=bool(self.plan.steps),
             route_floors=self.plan.route_floors,
+            is_interleaved=self._is_interleaved(),
         )
         # A power loss may have interrupted a step with a false configuration.
         recorder.add_event("fault_model", self.name, is_met=True)
@@ -130,17 +156,22 @@ class Host:
             self.power_off()
             self.record_stamp_files()
             self.record_audits()
-            if not self.plan.steps:
-                liars = [str(table["name"]) for table in self.configuration.servers]
-                liars = liars[: min(self.plan.liar_count, 2)]
-                record_replays(self.session.recorder, self.name, self._trace_path, liars)
+            if self.plan.is_replayed:
+                tables = self.configuration.servers[: min(self.plan.liar_count, 2)]
+                liars = [str(table["name"]) for table in tables]
+                # Each start moves the previous trace to a numbered name.
+                for path in self.directory.glob(f"{self._trace_path.name}*"):
+                    record_replays(self.session.recorder, self.name, path, liars)
 
     def power_on(self) -> None:
         """Starts the probes and the daemon in a new runtime directory."""
         self.runtime_directory = self.directory / f"run-{time.time_ns()}"
         self.runtime_directory.mkdir(mode=0o755)
         if self.plan.rate_ppm is not None:
-            write_counter_table(self.runtime_directory, self.plan.rate_ppm, self.generator)
+            write_table = write_drifting_table if self.plan.has_drift else write_counter_table
+            write_table(self.runtime_directory, self.plan.rate_ppm, self.generator)
+        if self.plan.can_suspend:
+            self.get_suspend_path().write_bytes(bytes(1))
         self.start_claim_probe()
         for _ in range(2 if self.plan.steps else 1):
             self._start_probe()
@@ -176,7 +207,7 @@ class Host:
         command = [*sync_fault, *self._build_nic_prefix(), *self._build_command("curlewd")]
         command += ["--config", self.directory / "curlewd.toml"]
         command += ["--state-dir", self.state_directory, "--runtime-dir", self.runtime_directory]
-        command += [] if self.plan.steps else ["--trace", self._trace_path]
+        command += ["--trace", self._trace_path] if self.plan.is_replayed else []
         with (self.session.recorder.directory / f"{self.name}.log").open("a") as log:
             self._daemon = programs.start_process(command, stderr=log)
         self._recorded_status = {}
@@ -214,6 +245,13 @@ class Host:
 
         self.session.wait_until(poll_status, description)
         return status
+
+    def _is_interleaved(self) -> bool:
+        """Consecutive seeds give each host both modes. A host has that of its control host."""
+        if self.plan.is_interleaved is not None:
+            return self.plan.is_interleaved
+        name_hash = zlib.crc32(self.plan.name.encode()) if self.plan.steps else 0
+        return (self.session.seed + name_hash) % 2 == 0
 
     def _start_probe(self) -> None:
         command = [*self._build_command("promise_probe"), self.runtime_directory]
@@ -265,9 +303,13 @@ class Host:
         """Returns the command that runs `program` on this host's counter."""
         if self.plan.rate_ppm is None:
             return [programs.PROGRAM_DIRECTORY / program]
+        libraries = ["lib/libcurlew_clock_preload.so"]
+        libraries += ["test-bin/libsuspend_mock.so"] if self.plan.can_suspend else []
+        preload = ":".join(f"{programs.PROGRAM_DIRECTORY.parent}/{name}" for name in libraries)
         return [
             "env",
-            f"LD_PRELOAD={programs.PROGRAM_DIRECTORY.parent}/lib/libcurlew_clock_preload.so",
+            f"LD_PRELOAD={preload}",
+            f"CURLEW_SUSPEND_MOCK={self.get_suspend_path()}",
             f"CURLEW_COUNTER_TABLE_DIR={self.runtime_directory}",
             programs.PROGRAM_DIRECTORY / program,
         ]

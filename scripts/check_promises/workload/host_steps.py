@@ -3,10 +3,12 @@
 import shutil
 import signal
 import time
+from pathlib import Path
 
 import programs
+from postgres_nodes import read_process_state
 
-from check_promises.workload import sync_faults
+from check_promises.workload import runtime_files, sync_faults
 from check_promises.workload.host import Host, Step
 
 # Longer than the 30 s ceiling, so that the first answer comes before any relearning could.
@@ -106,6 +108,39 @@ def reboot_host(host: Host, change_disk: Step = keep_disk, downtime_s: float = 0
     change_disk(host)
     host.session.sleep(downtime_s)
     host.power_on()
+
+
+def suspend_host(host: Host, daemon_state: str) -> None:
+    """`daemon_state` is "running", or "paused" or "dead" until some seconds after the resume."""
+    host.add_fault(f"suspend, daemon {daemon_state}")
+    if daemon_state == "dead":
+        host.stop_daemon()
+    process_ids = host.list_process_ids()
+    programs.send_signal(process_ids, signal.SIGSTOP)
+    try:
+        host.session.wait_until(lambda: all(map(_is_stopped, process_ids)), "paused processes")
+        piece_count = host.generator.randint(1, 2)
+        end_ns = runtime_files.stop_counter(host.runtime_directory, piece_count)
+        (earlier_s,) = host.get_suspend_path().read_bytes()
+        with host.get_suspend_path().open("r+b") as file:
+            file.write(bytes([earlier_s + piece_count * runtime_files.KNOT_SPACING_S]))
+        host.add_fault("stopped counter")
+        host.session.wait_until(
+            lambda: time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW) > end_ns, "the resume"
+        )
+        if daemon_state == "paused":
+            programs.send_signal(set(process_ids) - {host.get_daemon_id()}, signal.SIGCONT)
+            host.session.sleep(2)
+    finally:
+        programs.send_signal(process_ids, signal.SIGCONT)
+    if daemon_state == "dead":
+        host.session.sleep(2)
+        host.start_daemon()
+
+
+def _is_stopped(process_id: int) -> bool:
+    thread_ids = [int(path.name) for path in Path(f"/proc/{process_id}/task").iterdir()]
+    return all(read_process_state(thread_id) in "TZ" for thread_id in thread_ids)
 
 
 def delete_runtime_directory(host: Host) -> None:

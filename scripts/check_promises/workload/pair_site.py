@@ -30,7 +30,9 @@ _DISK_STEPS = {
 }
 # "quiet_direction" carries no bound through a detour within about 40 s of a start.
 _LEARNING_DURATION_S = 45
+_LOST_DISK_DURATION_S = 10
 _SHORT_FORM_PAIR_COUNT = 3
+_DAEMON_DISK_FAULTS = ("daemon old disk", "daemon empty disk")
 
 
 class SiteRelay(RelayHost):
@@ -64,7 +66,8 @@ class SiteHost(ptp_host.PtpHost):
 def list_plans(session: Session, is_full: bool) -> list[HostPlan]:
     """The full form spreads all pairs over four sites for each value of `route_floors`.
 
-    Two of them are behind a detour, in which a daemon without its disk could not answer again.
+    Two of them are behind a detour. A daemon without its disk could not answer again in it, so each
+    of those two has one such pair, which is its last.
     """
     plans = []
     for name, value in ROUTE_FLOORS.items():
@@ -74,6 +77,8 @@ def list_plans(session: Session, is_full: bool) -> list[HostPlan]:
             pairs.sort(key=lambda pair: any(map(_replaces_daemon_disk, pair)))
             detour_count = len(pairs) * 2 // 5
             sites = [(pairs[index:detour_count:2], True) for index in range(2)]
+            for (site_pairs, _), fault in zip(sites, _DAEMON_DISK_FAULTS, strict=True):
+                site_pairs.append(next(pair for pair in pairs if fault in pair))
             sites += [(pairs[detour_count + index :: 2], False) for index in range(2)]
         plans += [
             HostPlan(
@@ -90,7 +95,7 @@ def list_plans(session: Session, is_full: bool) -> list[HostPlan]:
 
 
 def _replaces_daemon_disk(fault: str) -> bool:
-    return fault.startswith("daemon") and fault.endswith("disk")
+    return fault in _DAEMON_DISK_FAULTS
 
 
 def _apply_pairs(host: Host, pairs: list[Pair], has_detour: bool) -> None:
@@ -100,7 +105,7 @@ def _apply_pairs(host: Host, pairs: list[Pair], has_detour: bool) -> None:
         steps.back_up_disk(node)
     if has_detour:
         configuration_steps.start_long_detour(host, _LEARNING_DURATION_S)
-    for pair in host.generator.sample(pairs, len(pairs)):
+    for pair in pairs if has_detour else host.generator.sample(pairs, len(pairs)):
         # A fault of a source that the daemon does not use would exercise nothing.
         ptp_host.wait_for_source(host, "relay")
         ptp_host.wait_for_source(host, "ptp")
@@ -110,6 +115,8 @@ def _apply_pairs(host: Host, pairs: list[Pair], has_detour: bool) -> None:
             [_apply_fault(host, fault) for fault in pair], host.generator, host.session.sleep
         )
         steps.serve_time(host.relay, 0)
+    if has_detour:
+        host.session.sleep(_LOST_DISK_DURATION_S)
     host.network.conditions.forward_detour_us = host.network.conditions.reverse_detour_us = 0
 
 

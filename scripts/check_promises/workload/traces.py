@@ -1,6 +1,7 @@
 """Replays a daemon's own exchanges with and without its liars, and records both widths."""
 
 import csv
+import shutil
 from pathlib import Path
 
 import programs
@@ -18,6 +19,8 @@ def record_replays(recorder: Recorder, host: str, trace_path: Path, liars: list[
     rows = list(csv.DictReader(trace_path.read_text().split("\n")[:-1]))
     exchanges = [row for row in rows if row["kind"] == "exchange"]
     honest_rows = [row for row in exchanges if row["server"] not in liars]
+    if not honest_rows:
+        return
     counters = [int(row["counter_receive"]) for row in exchanges]
     other_rows = [
         {"kind": "query", "counter_receive": str(counter)}
@@ -26,12 +29,15 @@ def record_replays(recorder: Recorder, host: str, trace_path: Path, liars: list[
     # The replay drops such an exchange, but counts its server.
     other_rows += [exchanges[0] | {"server": name, "server_receive_ns": "-1"} for name in liars]
     answers, honest_answers = (
-        _replay_rows(trace_path.with_suffix(".replay.csv"), selected_rows + other_rows)
+        _replay_rows(trace_path.with_name("replay.csv"), selected_rows + other_rows)
         for selected_rows in (exchanges, honest_rows)
     )
+    copy_path = recorder.make_host_path(host, "csv")
+    shutil.copy(trace_path, copy_path)
     recorder.add_event(
         "replay",
         host,
+        trace=copy_path.name,
         widths_ns=[
             [int(honest["time_ns"]), _get_width_ns(answer), _get_width_ns(honest)]
             for answer, honest in zip(answers, honest_answers, strict=True)
