@@ -17,7 +17,8 @@ void UnmeasuredStepFinder::add_block(const HistoryBlock& block, bool follows_dow
   }
   for (const ClockSample& sample : block.clock_samples) {
     const std::optional<ClockSample> previous = std::exchange(last_sample_, sample);
-    if (previous == sample) {
+    // A report repeats a sample within its block. A repeated block is none.
+    if (previous == sample && &sample != block.clock_samples.data()) {
       add_report();
     } else if (previous) {
       add_interval(*previous, sample, block, follows_downtime);

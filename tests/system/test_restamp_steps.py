@@ -128,6 +128,12 @@ def test_first_packet_converts_only_if_every_step_was_measured(
     assert find_converted(tmp_path, command, [40]) == [is_converted]
 
 
+def test_block_that_a_later_daemon_repeats_reports_no_step(tmp_path: Path) -> None:
+    blocks = [Block(0, 100), Block(100, 101), Block(100, 101, host_name="new"), Block(101, 200)]
+    write_history(tmp_path, *blocks)
+    assert find_converted(tmp_path, "restamp", [40, 150]) == [True, True]
+
+
 @pytest.mark.parametrize("command", ["restamp", "merge"])
 def test_exactly_undone_step_in_a_stop_shows_only_in_the_order_of_a_capture(
     tmp_path: Path, command: str
