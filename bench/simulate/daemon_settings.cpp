@@ -17,15 +17,15 @@ HostSettings make_daemon_settings(const sim::Scenario& scenario, std::size_t hos
   settings.is_relay = scenario.is_relay_fleet();
   const std::size_t site_index = scenario.get_site_index(host_index);
   for (const std::size_t index : scenario.get_server_indexes(site_index)) {
-    settings.servers.push_back(
-        {.name = scenario.servers[index].name,
-         .association = {.use_interleaved_mode = scenario.servers[index].interleaved},
-         .min_delays = scenario.get_declared_delays(site_index, index),
-         .group = scenario.servers[index].group});
-    if (const sim::Server& server = scenario.servers[index]; server.needs_max_error()) {
-      settings.servers.back().kind =
-          server.kind == sim::ServerKind::kPtp ? SourceKind::kPtp : SourceKind::kPhc;
-      settings.servers.back().max_error = server.max_error;
+    const sim::Server& server = scenario.servers[index];
+    auto& entry = settings.servers.emplace_back();
+    entry.name = server.name;
+    entry.association.use_interleaved_mode = server.interleaved;
+    entry.min_delays = scenario.get_declared_delays(site_index, index);
+    entry.group = server.group;
+    if (server.needs_max_error()) {
+      entry.kind = server.kind == sim::ServerKind::kPtp ? SourceKind::kPtp : SourceKind::kPhc;
+      entry.max_error = server.max_error;
     }
   }
   settings.counter_identity = {.machine_id = fmt::format("host-{}", host_index),
