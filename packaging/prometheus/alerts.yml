@@ -233,13 +233,15 @@ groups:
       - record: path:curlew_disagreement:active
         expr: curlew_server_disagrees == 1
 
+      # In a contradiction, a server whose exchanges the host has discarded is "silent" too.
       - alert: CurlewServerUnreachable
         expr: |
           count by (server, site) (label_replace(
             curlew_server_verdict{verdict="silent"}
             and curlew_server_verdict{verdict="silent"} offset 5s
             and curlew_server_verdict{verdict="silent"} offset 10s
-            and curlew_server_verdict{verdict="silent"} offset 15s,
+            and curlew_server_verdict{verdict="silent"} offset 15s
+            unless ignoring (verdict, fault) curlew_server_fault_age_seconds{fault="contradiction"},
             "server", "$1", "exported_server", "(.+)"))
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.server }} does not answer {{ $value }} hosts."}
