@@ -13,3 +13,5 @@
 An answer that lasts less than 1.8 s needs more than one segment a second, and one that lasts less than about 0.2 s gets one for each exchange.
 A host whose answers are intermittent thus still writes about six times the history. Each of those segments extends an answer, so fewer would cost answers.
 `BoundAtItsLimitIsNotPublishedAfterEachExchange` is the expected failure.
+
+A spacing of 400 ms after a burst of 10, also for these segments, was tried in that test. It gave 430 segments in 100 s instead of 568, and 28% of the reads had no answer instead of 7%. It was not kept.

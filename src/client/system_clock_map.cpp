@@ -228,8 +228,15 @@ double SystemClockMap::measure_rate_variation(const Run& run, std::size_t after_
       measurement_error = std::min(measurement_error, bracket_error);
     }
   }
-  return measurement_error +
-         kVariationFactor * max_difference.value_or(std::abs(ticks_per_ns - nominal_ticks_per_ns_));
+  const double variation =
+      measurement_error +
+      kVariationFactor * max_difference.value_or(std::abs(ticks_per_ns - nominal_ticks_per_ns_));
+  if (!counter_rate_) {
+    return variation;
+  }
+  const double difference =
+      std::max(max_difference.value_or(0), std::abs(ticks_per_ns - counter_rate_->value));
+  return std::min(variation, counter_rate_->max_error + kVariationFactor * difference);
 }
 
 }  // namespace curlew

@@ -77,6 +77,13 @@ class SystemClockMap {
   /// See SystemTimeConverter::declare_max_slew(). It overrides the limits of all samples.
   void declare_max_slew(std::uint32_t max_slew_ppm) { max_slew_ppm_ = max_slew_ppm; }
 
+  /// Gives the counter's true rate, at which a steered system clock runs between its slews. It
+  /// stands in for the neighbors of an interval that has only short ones, or none.
+  void set_counter_rate(double rate_ppb, double rate_bound_ppb) {
+    counter_rate_ = {nominal_ticks_per_ns_ * (1 + 1e-9 * rate_ppb),
+                     nominal_ticks_per_ns_ * 1e-9 * rate_bound_ppb};
+  }
+
   /// Samples are added in the order in which they were taken, and their times are in [0, 2^62).
   /// Returns whether either clock was stepped since the previous sample. `is_step_reported` is the
   /// kernel's notification, which also covers a step that was undone. `max_slew_ppm` is the
@@ -106,6 +113,12 @@ class SystemClockMap {
     std::uint32_t max_slew_ppm = kUndeclared;
   };
 
+  /// In ticks per nanosecond.
+  struct MeasuredRate {
+    double value = 0;
+    double max_error = 0;
+  };
+
   /// Samples with no step between them.
   struct Run {
     /// Limits on the system times that the clock showed between the surrounding steps.
@@ -123,6 +136,7 @@ class SystemClockMap {
 
   double nominal_ticks_per_ns_;
   std::optional<std::uint32_t> max_slew_ppm_;
+  std::optional<MeasuredRate> counter_rate_;
   std::deque<Run> runs_;
   /// Is added to CLOCK_MONOTONIC, to make it continuous across time namespaces.
   std::int64_t monotonic_offset_ns_ = 0;

@@ -17,6 +17,7 @@ namespace curlew {
 namespace {
 
 constexpr std::int64_t kMaxTimestampAgeNs = 10'000'000'000;
+constexpr std::int64_t kRateUpdateIntervalNs = 100'000'000;
 
 /// Receives the kernel's notification of a step, which samples miss if a second step cancels it.
 ///
@@ -207,6 +208,13 @@ class __attribute__((visibility("hidden"))) SystemTimeConverter::Sampler {
       map_->declare_max_slew(*max_slew_ppm_);
     }
     const std::int64_t now_ns = sample.monotonic_time_ns;
+    if (max_slew_ppm_ && std::abs(now_ns - rate_time_ns_) >= kRateUpdateIntervalNs) {
+      rate_time_ns_ = now_ns;
+      if (const Reading reading = clock.convert_counter(sample.counter.latest);
+          reading.has_time()) {
+        map_->set_counter_rate(reading.rate_ppb, reading.rate_bound_ppb);
+      }
+    }
     const bool is_step_sampled = map_->add_sample(sample);
     if (step_timer_.take_notification() || is_step_sampled) {
       // Two steps between two samples leave timestamps with an offset that no sample shows, for as
@@ -248,6 +256,7 @@ class __attribute__((visibility("hidden"))) SystemTimeConverter::Sampler {
   std::uint64_t counter_key_ = 0;
   /// On CLOCK_MONOTONIC.
   std::int64_t holdoff_end_ns_ = 0;
+  std::int64_t rate_time_ns_ = 0;
 };
 
 SystemTimeConverter::SystemTimeConverter(const Clock& clock)

@@ -11,6 +11,7 @@
 #include "host/leap_tracker.h"
 #include "host/page_publisher.h"
 #include "host/plausibility_guard.h"
+#include "host/publication_budget.h"
 #include "host/resume_plan.h"
 #include "host/resumed_rate.h"
 
@@ -255,6 +256,9 @@ class Timekeeper {
   /// The first exchange from this counter value on updates the page.
   CounterTime exchange_deadline_;
   CounterTime timer_deadline_;
+  /// Until then, an update that would only narrow or renew the answers waits for a timer.
+  CounterTime pacing_end_;
+  PublicationBudget publication_budget_;
   std::unique_ptr<Estimator> estimator_;
   DeclarationMonitor declaration_monitor_{EstimatorSettings{}};
   /// The next review of suspect declarations.

@@ -46,8 +46,13 @@ std::optional<Exchange> Timekeeper::add_exchange(const Exchange& exchange, int l
   } else {
     observer_.handle_exchange(exchange);
   }
-  if (record_disagreement(*result) || now_ >= exchange_deadline_ || is_page_needlessly_wide()) {
-    update_page();
+  if (const bool is_urgent = record_disagreement(*result);
+      is_urgent || now_ >= exchange_deadline_ || is_page_needlessly_wide()) {
+    if (is_urgent || now_ >= pacing_end_) {
+      update_page();
+    } else {
+      schedule_update(pacing_end_ - now_);
+    }
   }
   return result;
 }

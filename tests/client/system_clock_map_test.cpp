@@ -140,6 +140,22 @@ TEST_F(SystemClockMapTest, RecentEventIsNarrowAfterAnHourWithoutSamples) {
   EXPECT_LT(measure_range_ns(event).value(), 25'000);
 }
 
+TEST_F(SystemClockMapTest, CounterRateNarrowsAPauseAndStillCoversAnUndeclaredSlew) {
+  map.set_counter_rate(-30'000, 2'000);
+  const Event event = advance_time(4e9);
+  advance_time(4e9);
+  take_sample();
+  // Each side has 4 s at the declared 10 ppm and the rate's 2 ppm.
+  EXPECT_LT(measure_range_ns(event).value(), 100'000);
+  // This slew makes the mean rate of its interval the nominal one.
+  slew_rate = -0.08;
+  const Event slewed_event = advance_time(3e6);
+  slew_rate = 0;
+  advance_time(8e9);
+  take_sample();
+  EXPECT_TRUE(measure_range_ns(slewed_event));
+}
+
 TEST_F(SystemClockMapTest, HoldsEveryEventUnderSlewsThatStartAndEndAtAnyTime) {
   for (int iteration = 0; iteration < 5'000 && !HasFailure(); ++iteration) {
     const double interval_ns = std::pow(10, 6 + 3 * draw_uniform());

@@ -1,5 +1,6 @@
 // What an update of the page does besides a publication, and how often it publishes.
 
+#include "client/page_reader.h"
 #include "host/world/host_fixture.h"
 #include "support/open_bug.h"
 
@@ -62,6 +63,24 @@ TEST_F(PageUpdateTest, BoundAtItsLimitIsNotPublishedAfterEachExchange) {
   run_for(100s);
   EXPECT_OPEN_BUG(publication_count, testing::Lt(250), testing::Lt(700),
                   "journal/bug-history-grows-near-bound-limit.md");
+}
+
+TEST_F(PageUpdateTest, RingReachesBackTenSecondsFromTheStart) {
+  for (const auto& [poll_interval, delay] :
+       {std::pair<Duration, Duration>{1s, 100us}, {125ms, 100us}, {100ms, 40us}, {125ms, 3ms}}) {
+    reboot_machine(1min);
+    settings.poll_interval = poll_interval;
+    set_one_way_delay(delay);
+    start_host();
+    run_for(10s);
+    for (int index = 0; index < 300; ++index) {
+      run_for(100ms);
+      ASSERT_NE(convert_past_counter(*page, read_counter() - Duration{10s}.count()).status,
+                ClockStatus::kTooOld)
+          << poll_interval.count() << " " << delay.count() << " " << index;
+      ASSERT_NE(read_clock().status, ClockStatus::kHoldover);
+    }
+  }
 }
 
 }  // namespace

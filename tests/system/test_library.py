@@ -16,8 +16,7 @@ from types import ModuleType
 
 import pytest
 from curlew_daemon import Host, start_local_servers
-from open_bug import expect_open_bug
-from programs import BUILD_DIRECTORY, SOURCE_DIRECTORY, run_program
+from programs import BUILD_DIRECTORY, SOURCE_DIRECTORY, run_program, wait_until
 
 EXAMPLE_DIRECTORY = BUILD_DIRECTORY / "test-bin"
 PYTHON = ("/usr/bin/env", f"PYTHONPATH={SOURCE_DIRECTORY / 'python'}", sys.executable, "-B")
@@ -240,26 +239,18 @@ def test_recent_timestamp_converts_after_a_daemon_start(curlew: ModuleType, tmp_
             converter.convert_system_time(system_time_ns)  # Takes a sample after the timestamp.
             time.sleep(8)
             (result,) = converter.convert_system_times([system_time_ns])
-    expect_open_bug(
-        result,
-        is_correct=not isinstance(result, curlew.Status),
-        has_symptom=result is curlew.Status.TOO_OLD,
-        journal_file="journal/bug-recent-timestamp-too-old.md",
-    )
+    assert result is not curlew.Status.TOO_OLD
 
 
 def test_declared_slew_limits_the_margin_after_a_pause(
     curlew: ModuleType, runtime_directory: Path
 ) -> None:
-    converter = curlew.SystemTimeConverter(curlew.Clock(runtime_directory))
+    clock = curlew.Clock(runtime_directory)
+    wait_until(lambda: 0 < (clock.read().rate_bound_ppb or 0) < 20_000, "a rate within 20 ppm")
+    converter = curlew.SystemTimeConverter(clock)
     converter.declare_max_slew(10)
     time.sleep(2.5)
     system_time_ns = time.time_ns()
     time.sleep(0.02)  # The kernel's slew limit then exceeds the maximum bound.
     (result,) = converter.convert_system_times([system_time_ns])
-    expect_open_bug(
-        result,
-        is_correct=not isinstance(result, curlew.Status),
-        has_symptom=result is curlew.Status.UNSYNCHRONIZED,
-        journal_file="journal/bug-pause-widens-declared-slew.md",
-    )
+    assert not isinstance(result, curlew.Status)
