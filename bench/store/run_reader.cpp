@@ -243,6 +243,7 @@ Result<StoredRuns> attempt_read(const StoreLocations& locations, const RunSelect
           locations,
           {.run_ids = locations.size() == 1 ? selection.run_ids : std::vector<std::string>{},
            .waits_for_every_store = waits_for_every_store}));
+  stores.protect_unrelated_stores();
   stores.repair_stores();
   Result<> header_check;
   Result<std::vector<ScoredRun>> runs = score_runs(stores, selection, delivery, header_check);

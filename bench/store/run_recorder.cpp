@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <cctype>
+#include <deque>
 #include <random>
 
 #include "bench/console/progress_display.h"
@@ -104,6 +105,7 @@ class ShardRecorder final : public RunRecorder {
     const auto finish_time = SteadyClock::now();
     enqueue_payload(encode_wall_time(finish_time - start_time_), true);
     const std::uint32_t unacknowledged_count = stop_recording(timeout);
+    rescue_withheld_batches(std::min(timeout, kLocalCommitTimeout));
     // Without this shard's own last batch, there is no complete run to wait for.
     const auto deadline = unacknowledged_count == 0 ? finish_time + timeout : finish_time;
     while (shard_count_ > 1 && !are_all_shards_finished() && wait_before_retry(deadline)) {
@@ -139,7 +141,9 @@ class ShardRecorder final : public RunRecorder {
     Batch batch{.key = next_key_, .is_last = is_last, .payload = std::move(payload)};
     batch.checksum = compute_checksum(batch);
     ++next_key_.sequence;
-    if (!is_outbox_retained_) {
+    if (is_outbox_retained_) {
+      withheld_batches_.push_back(batch);
+    } else {
       store_sender_.enqueue_batch(batch);
     }
     outbox_sender_->enqueue_batch(std::move(batch));
@@ -148,7 +152,28 @@ class ShardRecorder final : public RunRecorder {
   /// Runs once the outbox has `batch`.
   void forward_batch(const Batch& batch) {
     if (is_outbox_retained_) {
+      const std::scoped_lock lock(mutex_);
+      withheld_batches_.pop_front();
       store_sender_.enqueue_batch(batch);
+    }
+  }
+
+  /// Commits what a failed outbox has kept from the stores. With one copy too few, those batches
+  /// stay unacknowledged, but they do not end with the process.
+  void rescue_withheld_batches(Duration timeout) {
+    std::unique_lock lock(mutex_);
+    const std::deque<Batch> batches = withheld_batches_;
+    lock.unlock();
+    if (batches.empty()) {
+      return;
+    }
+    BatchSender sender(locations_, {});
+    for (const Batch& batch : batches) {
+      sender.enqueue_batch(batch);
+    }
+    if (sender.start_sending(timeout) && sender.wait_until_acknowledged(timeout)) {
+      print_log_line(fmt::format("committed {} that the outbox lacks; back the store up",
+                                 format_count(std::ssize(batches), "batch", "es")));
     }
   }
 
@@ -220,6 +245,8 @@ class ShardRecorder final : public RunRecorder {
   bool is_outbox_retained_;
   SteadyClock::time_point start_time_ = SteadyClock::now();
   std::mutex mutex_;
+  /// These wait for a retained outbox.
+  std::deque<Batch> withheld_batches_;
   BackgroundRepair repair_;
   BatchSender store_sender_;
   std::optional<BatchSender> outbox_sender_;

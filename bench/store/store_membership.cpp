@@ -107,6 +107,17 @@ std::optional<IncompleteSet> find_incomplete_set(std::span<const MemberRecords> 
   return std::nullopt;
 }
 
+bool is_one_set(std::span<const MemberRecords> members) {
+  for (const MemberRecords& member : members) {
+    for (const auto& [stores, generation] : member.membership->store_sets) {
+      if (count_members(stores, members).foreign_store == nullptr) {
+        return true;
+      }
+    }
+  }
+  return members.size() <= 1;
+}
+
 bool has_lost_majority(std::span<const MemberRecords> members) {
   for (const MemberRecords& witness : members) {
     for (const RunStores& stores : witness.membership->list_current_sets()) {

@@ -72,6 +72,9 @@ struct IncompleteSet {
 [[nodiscard]] std::optional<IncompleteSet> find_incomplete_set(
     std::span<const MemberRecords> members);
 
+/// Returns whether all of `members` belong to one recorded set, or are only one store.
+[[nodiscard]] bool is_one_set(std::span<const MemberRecords> members);
+
 /// Returns whether a majority of a set has lost its data, and has not been filled since.
 [[nodiscard]] bool has_lost_majority(std::span<const MemberRecords> members);
 

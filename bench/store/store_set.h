@@ -60,6 +60,10 @@ class StoreSet {
   /// Returns whether a majority of the stores now lists `batch_count` batches of that start.
   [[nodiscard]] bool has_majority(const BatchKey& header_key, std::uint32_t batch_count);
 
+  /// Ends all writes unless the stores that have batches are one set. Only a command that the user
+  /// expects to write may join unrelated stores, which cannot be undone.
+  void protect_unrelated_stores();
+
   /// Copies to each store the batches that only others list, and calls flush_repairs().
   void repair_stores();
 

@@ -87,6 +87,20 @@ Result<> StoreSet::check_members(const StoreLocations& replacements) const {
       set->foreign_store->is_empty ? "is empty, and " : "", set->stores.store_names);
 }
 
+void StoreSet::protect_unrelated_stores() {
+  std::vector<MemberRecords> records;
+  for (std::size_t index = 0; const MemberRecords& record : list_records()) {
+    if (!members_[index++].starts.empty()) {
+      records.push_back(record);
+    }
+  }
+  if (!is_one_set(records)) {
+    for (Member& member : members_) {
+      member.write_error = Error{ErrorKind::kBadInput, "the stores are unrelated"};
+    }
+  }
+}
+
 void StoreSet::commit_membership(Member& member, const StoreMembership& added) {
   StoreMembership membership = member.membership;
   membership.add_records(added);

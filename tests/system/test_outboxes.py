@@ -421,3 +421,14 @@ def test_store_gets_no_batch_before_a_retained_outbox(tmp_path: Path) -> None:
             recording.wait_for_log_text("retrying in the background")
             assert len(recording.get_acknowledgements()) == 1
         assert recording.finish_run()["verdict"] == "passed"
+
+
+def test_batches_that_a_retained_outbox_refuses_reach_the_store(tmp_path: Path) -> None:
+    with start_recording(tmp_path, "run", "--outbox-dir", tmp_path) as recording:
+        recording.wait_for_acknowledgements()
+        with execute_sql(tmp_path / "curlew-outbox-run-0.db", "DROP TABLE curlew_batches"):
+            recording.submit_batches(60)
+            output, _ = recording.process.communicate(timeout=300)
+    assert json.loads(output)["verdict"] == "incomplete"
+    assert len(recording.get_acknowledgements()) == 1
+    assert "Verdict: passed" in run_bench(tmp_path, "results", "show", "run")

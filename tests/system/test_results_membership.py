@@ -34,6 +34,20 @@ def test_store_that_has_not_joined_replaces_no_member(tmp_path: Path, name: str)
     assert (tmp_path / name).read_bytes() == contents
 
 
+@pytest.mark.parametrize("own_options", [OPTIONS[:1], OPTIONS])
+def test_read_of_unrelated_stores_changes_none(tmp_path: Path, own_options: list[str]) -> None:
+    record_run(tmp_path, "own-run", *own_options)
+    record_run(tmp_path, "other-run", "--results=other.db")
+    contents = {path: path.read_bytes() for path in tmp_path.glob("*.db")}
+    options = (*own_options, "--results=other.db")
+    output = run_bench(tmp_path, "results", "list", *options)
+    assert "own-run" in output and "other-run" in output
+    assert {path: path.read_bytes() for path in tmp_path.glob("*.db")} == contents
+
+    run_bench(tmp_path, "results", "repair", *options)
+    assert show_run(tmp_path, "other-run", OPTIONS[0])["complete"]
+
+
 def test_first_store_learns_of_the_added_ones(tmp_path: Path) -> None:
     record_run(tmp_path, "run", OPTIONS[0])
     run_bench(tmp_path, "results", "repair", *OPTIONS)
