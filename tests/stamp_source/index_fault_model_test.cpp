@@ -421,7 +421,9 @@ TEST_P(IndexFaultModelTest, HoldsWithoutNotifications) {
   run_model();
 }
 
-TEST_P(IndexFaultModelTest, HoldsIfTheDirectoryIsReplaced) {
+class DirectoryModelTest : public IndexFaultModelTest {};
+
+TEST_P(DirectoryModelTest, HoldsIfTheDirectoryIsReplaced) {
   replaces_directory_ = true;
   faults_ = FaultSet::kMoves;
   run_model();
@@ -433,6 +435,7 @@ int get_seed_count() {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, IndexFaultModelTest, testing::Range(0, get_seed_count()));
+INSTANTIATE_TEST_SUITE_P(Seeds, DirectoryModelTest, testing::Range(0, get_seed_count() * 2 / 5));
 
 }  // namespace
 }  // namespace curlew

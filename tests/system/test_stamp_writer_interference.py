@@ -6,7 +6,7 @@ import sys
 from pathlib import Path
 
 import pytest
-from programs import run_program
+from programs import SOURCE_DIRECTORY, run_program
 from test_stamp_writer import PREAMBLE, merge_event_ids, run_script
 
 
@@ -86,3 +86,17 @@ except PermissionError:
 """
     run_script(tmp_path, script)
     assert [path.name for path in tmp_path.glob("feed.*")] == ["feed.00000001"] * has_number_file
+
+
+def test_archive_command_of_the_manual_keeps_a_repeated_number(tmp_path: Path) -> None:
+    manual = (SOURCE_DIRECTORY / "docs/library.md").read_text()
+    (command,) = (line for line in manual.splitlines() if line.startswith("mv "))
+    (tmp_path / "archive").mkdir()
+    for event_id in (2, 3):
+        directory = tmp_path / str(event_id)  # Each is a disk that has not used the number 0.
+        directory.mkdir()
+        (directory / "archive").symlink_to("../archive")
+        script = "writer = curlew.StampWriter('feed.stamps', max_file_size=10**6)\n"
+        run_script(directory, script + f"append_event({event_id})")
+        run_program("/bin/sh", "-c", command, cwd=directory).check_returncode()
+    assert merge_event_ids(*tmp_path.glob("archive/*"))[0] == [2, 3]
