@@ -20,6 +20,8 @@ The samples have that difference too, and no slew changes it. This comes from a 
 | | **Refuse any change** | Another time namespace is exempt if the counter sides with the system clock. |
 | Histories up to 0.6.0, which have no count | **A report without a change means two steps** | So does a report after a restart with a change of under 100 ms, as before. |
 
+A first version took a repeated block with one sample for a report, as 0.6.0 did after a restart. A model tester showed that with one kill. A report now needs both samples in one block.
+
 ## Cost
 
 Setting the clock while the service is stopped costs every system time of that boot, and of the others without `--boot-id`. So can a suspend in a stop. The format is unchanged.

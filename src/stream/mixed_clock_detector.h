@@ -23,18 +23,26 @@ class MixedClockDetector {
 
   /// Packets are added in the order of the file.
   void add_packet(std::size_t interface_index, std::int64_t time_ns) {
-    has_several_interfaces_ |= interface_index != 0;
+    if (interface_index >= last_times_ns_.size()) [[unlikely]] {
+      last_times_ns_.resize(interface_index + 1, -1);
+    }
+    const std::int64_t interface_ns = std::exchange(last_times_ns_[interface_index], time_ns);
     const std::int64_t previous_ns = last_time_ns_ < 0 ? time_ns : last_time_ns_;
     last_time_ns_ = time_ns;
     if (const std::int64_t advance_ns = time_ns - previous_ns; advance_ns >= kMinOffsetNs) {
       open_jump_ = open_jump_.value_or(Jump{previous_ns, time_ns});
     } else if (advance_ns < -kToleranceNs) [[unlikely]] {
-      // An idle time between the two packets makes the reversal shorter than the offset.
+      // An idle time between the two packets makes the reversal shorter than the offset. Between
+      // interfaces, a stall of the capturing program gives a short one too.
       const std::optional<Jump> jump = std::exchange(open_jump_, std::nullopt);
-      if (-advance_ns <= kMaxOffsetNs && reversals_.size() < kMaxReversalCount) {
-        reversals_.push_back({previous_ns, time_ns});
-        reversed_jump_ = jump;
+      if (-advance_ns >= kMinOffsetNs || (jump && time_ns >= jump->from_ns - kToleranceNs) ||
+          interface_ns == previous_ns) {
+        add_reversal({previous_ns, time_ns}, jump);
+        return;
       }
+    }
+    if (interface_ns - time_ns > kToleranceNs) [[unlikely]] {
+      add_reversal({interface_ns, time_ns}, std::nullopt);
     }
   }
 
@@ -70,10 +78,23 @@ class MixedClockDetector {
   }
 
  private:
+  struct Jump {
+    std::int64_t from_ns = 0;
+    std::int64_t to_ns = 0;
+  };
+
+  void add_reversal(const Jump& reversal, const std::optional<Jump>& preceding_jump) {
+    if (reversal.from_ns - reversal.to_ns <= kMaxOffsetNs &&
+        reversals_.size() < kMaxReversalCount) {
+      reversals_.push_back(reversal);
+      reversed_jump_ = preceding_jump;
+    }
+  }
+
   [[nodiscard]] bool has_mixed_clocks(const ClockStepIndex& steps) const {
     // The history may explain one jump and its reversal by an unsampled step. Every packet between
     // them then gets no interval, which is also right for TAI.
-    if (reversals_.size() == 1 && reversed_jump_ && !open_jump_ && !has_several_interfaces_ &&
+    if (reversals_.size() == 1 && reversed_jump_ && !open_jump_ && last_times_ns_.size() == 1 &&
         steps.may_hide_forward_step(reversed_jump_->to_ns, reversals_[0].to_ns)) {
       return false;
     }
@@ -82,11 +103,6 @@ class MixedClockDetector {
              return steps.is_sampled_step(reversal.from_ns, reversal.to_ns);
            });
   }
-
-  struct Jump {
-    std::int64_t from_ns = 0;
-    std::int64_t to_ns = 0;
-  };
 
   /// Covers the disorder among interfaces, and one more leap second.
   static constexpr std::int64_t kToleranceNs = 1'100'000'000;
@@ -103,10 +119,10 @@ class MixedClockDetector {
   static constexpr std::size_t kMaxReversalCount = 1000;
 
   std::int64_t last_time_ns_ = -1;
-  std::optional<Jump> open_jump_;      ///< The first jump ahead after the last reversal.
-  std::optional<Jump> reversed_jump_;  ///< The jump before the last of `reversals_`.
+  std::vector<std::int64_t> last_times_ns_;  ///< Of each interface.
+  std::optional<Jump> open_jump_;            ///< The first jump ahead after the last reversal.
+  std::optional<Jump> reversed_jump_;        ///< The jump before the last of `reversals_`.
   std::vector<Jump> reversals_;
-  bool has_several_interfaces_ = false;
 };
 
 }  // namespace curlew

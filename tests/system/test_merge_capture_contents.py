@@ -107,6 +107,31 @@ def test_modification_time_warns_of_tai_and_costs_no_interval(
     assert [bool(row["time_ns"] + row["wide_earliest_ns"]) for row in rows] == [True] * 3
 
 
+@pytest.mark.parametrize("command", [["merge", "--max-disorder=9s"], ["restamp"]])
+@pytest.mark.parametrize(
+    ("packets", "expected_count"),
+    [
+        pytest.param([(0, 1), (0, 4), (1, 1), (1, 4), (0, 5)], 5, id="stalled_dumpcap"),
+        pytest.param([(0, 4), (0, 1)], 0, id="one_interface"),
+        pytest.param([(0, 4), (1, 1), (0, 2)], 0, id="around_another_interface"),
+    ],
+)
+def test_short_reversal_counts_only_on_one_interface(
+    tmp_path: Path, command: list[str], packets: list[tuple[int, int]], expected_count: int
+) -> None:
+    write_history(tmp_path, Block(0, 100))
+    capture = PcapngEncoder()
+    for index in range(2):
+        capture.add_interface(identifier=index)
+    for interface_index, second in packets:
+        capture.add_packet(interface_index, START_NS + second * SECOND_NS, make_frame(""))
+    (tmp_path / "feed").write_bytes(capture.contents)
+    result = run_program("curlewctl", *command, *OPTIONS, "feed", cwd=tmp_path)
+    rows = csv.DictReader(result.stdout.splitlines())
+    assert sum(row["earliest_ns"] != "" for row in rows) == expected_count
+    assert result.returncode == (0 if expected_count else 2)
+
+
 @pytest.mark.parametrize("command", ["merge", "restamp"])
 def test_capture_that_is_37_s_ahead_of_its_modification_time_is_refused_until_it_is_touched(
     tmp_path: Path, command: str
