@@ -5,6 +5,9 @@
 namespace curlew {
 namespace {
 
+/// Less than the duration of a busy file's block, which is all that the headers can show.
+constexpr std::uint64_t kMinMeasuredDisorderNs = 1'000'000;
+
 /// Invariant: its events keep the declared disorder and bound, whatever the bytes are. The merge
 /// of the other inputs therefore never fails or loses its order.
 class BlockRangeReader final : public BlockStampReader {
@@ -22,6 +25,15 @@ class BlockRangeReader final : public BlockStampReader {
       const auto first_ns = read_end_time_ns(FileEnd::kFirst).value_or(std::nullopt);
       set_initial_time_ns(std::min(range.initial_time_ns, first_ns.value_or(TimeSlice::kMaxNs)));
     }
+    if (range.totals.max_disorder_ns > kMinMeasuredDisorderNs && !range.earlier_events) {
+      max_range_disorder_ns_ = range.find_max_disorder_ns();
+    }
+  }
+
+  /// One late event elsewhere in the file must not keep the events of this range unsettled.
+  [[nodiscard]] std::optional<std::uint64_t> get_declared_disorder_ns() const override {
+    return std::min(BlockStampReader::get_declared_disorder_ns().value_or(0),
+                    max_range_disorder_ns_);
   }
 
   Result<bool> read_events(EventBatch& batch, std::size_t byte_count) override {
@@ -78,6 +90,7 @@ class BlockRangeReader final : public BlockStampReader {
   }
 
   std::shared_ptr<BatchQueue> earlier_events_;
+  std::uint64_t max_range_disorder_ns_ = UINT64_MAX;
 };
 
 }  // namespace
@@ -106,22 +119,41 @@ InputFile BlockRange::open_file() const {
       RawInput::open_function(path, ranges.empty() ? 0 : ranges.back().end_offset, read_range));
 }
 
-std::int64_t BlockRange::find_min_time_ns() const {
+bool BlockRange::visit_headers(
+    const std::function<void(const stamp_format::BlockHeader&)>& visit) const {
   InputFile file = open_file();
   BlockCursor cursor(file, header, &ranges);
-  std::int64_t min_time_ns = TimeSlice::kMaxNs;
   while (true) {
     const auto block = cursor.peek_block();
     // A read that fails now may succeed later.
     if (!block || totals.counter_event_count > 0) {
-      return TimeSlice::kMinNs;
+      return false;
     }
     if (!*block) {
-      return min_time_ns;
+      return true;
     }
-    min_time_ns = std::min(min_time_ns, (*block)->header.min_time_ns);
+    visit((*block)->header);
     cursor.advance_past(**block);
   }
+}
+
+std::int64_t BlockRange::find_min_time_ns() const {
+  std::int64_t min_time_ns = TimeSlice::kMaxNs;
+  const auto add_block = [&](const stamp_format::BlockHeader& block) {
+    min_time_ns = std::min(min_time_ns, block.min_time_ns);
+  };
+  return visit_headers(add_block) ? min_time_ns : TimeSlice::kMinNs;
+}
+
+std::uint64_t BlockRange::find_max_disorder_ns() const {
+  std::uint64_t disorder_ns = 0;
+  const auto add_block = [&](const stamp_format::BlockHeader& block) {
+    if (block.event_count != 0) {
+      disorder_ns =
+          std::max(disorder_ns, get_distance_ns(block.min_time_ns, block.totals.max_time_ns));
+    }
+  };
+  return visit_headers(add_block) ? disorder_ns : UINT64_MAX;
 }
 
 std::unique_ptr<StampReader> open_block_range(const BlockRange& range,

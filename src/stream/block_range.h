@@ -17,6 +17,11 @@ struct BlockRange {
   [[nodiscard]] InputFile open_file() const;
   /// Returns a time that no event's sort key is below. Reads only the blocks' headers.
   [[nodiscard]] std::int64_t find_min_time_ns() const;
+  /// Returns a limit on how far an event is behind an earlier one of the file, from those headers.
+  [[nodiscard]] std::uint64_t find_max_disorder_ns() const;
+  /// Returns false if the headers cannot be read, or do not have the times of all events.
+  [[nodiscard]] bool visit_headers(
+      const std::function<void(const stamp_format::BlockHeader&)>& visit) const;
 
   stamp_format::FileHeader header;
   std::string path;

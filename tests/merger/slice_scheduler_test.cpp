@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "stream_model.h"
+#include "support/open_bug.h"
 
 namespace curlew::stream_model {
 namespace {
@@ -227,6 +228,18 @@ TEST(SliceSchedulerRetentionTest, MergerOwnsTheSlicesThatAPeerWithAShorterRetent
     EXPECT_EQ(owned_slices,
               (peer_retention_ns == 60 ? std::set<std::int64_t>{1, 3} : std::set<std::int64_t>{}));
   }
+}
+
+TEST(SliceSchedulerSourceTest, AddedHostCostsNoCheckOfTheEarlierSlices) {
+  SliceScheduler scheduler({.grid = {10}, .slices = {0, 1000}, .rechecked_slice_count = 0}, 0);
+  scheduler.resume_run({.slices = {0, 1000}, .peers = {{}}});
+  scheduler.advance_time(10'000);
+  const std::int64_t previous_count = scheduler.count_queued_slices(JobKind::kCheck);
+  auto table = std::make_shared<SourceTable>();
+  table->records.push_back({.name = "added", .lifetimes = {{20'000, kStreamLimit}}});
+  scheduler.set_table(table, /*has_new_edit=*/true);
+  EXPECT_OPEN_BUG(scheduler.count_queued_slices(JobKind::kCheck) - previous_count, 0, 1000,
+                  "journal/stream-progress.md");
 }
 
 TEST(SliceSchedulerSourceTest, CompleteSliceIsCheckedAgainButDoesNotWaitForAnUnreachableSource) {

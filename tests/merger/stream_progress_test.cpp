@@ -1,4 +1,5 @@
 #include "stream_model_io.h"
+#include "support/open_bug.h"
 
 // Gives the model's jobs durations, and bounds the delay of slices and copies under one fault each.
 
@@ -283,6 +284,26 @@ TEST(StreamProgressTest, LateEventJustBeforeATakeoverWaitsForNoRepair) {
     const Disk& disk = world.mergers_[get_preferred_merger(slice, 1, 3)].disk;
     EXPECT_EQ(disk.manifests.at(slice).data.totals.event_count, 1);
   });
+}
+
+TEST(StreamProgressTest, OverloadedSurvivorsRestoreTheCopiesOfOldSlices) {
+  TimedWorld world(0, {.merger_count = 3, .slice_ticks = 2.6 * kTicksPerSlice});
+  world.run_for(60);
+  world.stop_merger(1);
+  world.run_for(120);
+  std::int64_t single_count = 0;
+  for (std::int64_t slice = kFirstSlice; slice < kFirstSlice + 60; ++slice) {
+    single_count += world.mergers_[0].disk.manifests.contains(slice) !=
+                    world.mergers_[2].disk.manifests.contains(slice);
+  }
+  EXPECT_OPEN_BUG(single_count, 0, testing::Le(40), "journal/stream-speed.md");
+}
+
+TEST(StreamProgressTest, SlowMergerDelaysNoSliceByOverFiveSeconds) {
+  TimedWorld world(0, {.merger_count = 8, .slice_ticks = 4 * kTicksPerSlice});
+  world.mergers_[1].speed = 0.2;
+  EXPECT_OPEN_BUG(world.run_for(120).slice_s, testing::Le(5), testing::Lt(60),
+                  "journal/stream-speed.md");
 }
 
 TEST(StreamProgressTest, MergerInACrashLoopOwnsNoSlice) {

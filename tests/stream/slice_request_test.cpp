@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 #include <malloc.h>
 
+#include "stream/block_range.h"
 #include "stream/merge_fixture.h"
 #include "stream/slice_fixture.h"
 #include "support/stamp_file_codec.h"
@@ -20,6 +21,30 @@ TEST(SliceRequestTest, MergesNoInputs) {
   SliceReader reader = open_slice_bytes(bytes).value();
   EXPECT_EQ(reader.get_directory(), (SliceDirectory{1, 2}));
   EXPECT_TRUE(read_remaining_events(reader).value().empty());
+}
+
+TEST(SliceRequestTest, LateEventDoesNotUnsettleTheLaterBlocksOfItsFile) {
+  constexpr std::int64_t kSecondNs = 1'000'000'000;
+  const auto make_event = [](std::int64_t time_ns) {
+    return RecordedEvent{{time_ns, time_ns, time_ns}};
+  };
+  const stamp_format::FileHeader header;
+  stamp_format::FileEncoder encoder(header);
+  append_events(encoder, std::vector{make_event(2 * kSecondNs), make_event(kSecondNs)}, 2);
+  std::string file = take_text(encoder);
+  const std::uint64_t later_offset = file.size();
+  append_events(encoder, std::vector{make_event(3 * kSecondNs + 5), make_event(3 * kSecondNs)}, 2);
+  file += take_text(encoder);
+  const MergeOptions options;
+  const auto get_disorder_ns = [&](std::uint64_t begin_offset) {
+    const SliceInput input{.header = seal_file_header(header),
+                           .last_header = {.totals = encoder.get_totals()},
+                           .ranges = {{begin_offset, file.size()}},
+                           .read_range = make_range_reader(file)};
+    return open_block_range(BlockRange::from_input(input), options)->get_declared_disorder_ns();
+  };
+  EXPECT_EQ(get_disorder_ns(sizeof header), kSecondNs);
+  EXPECT_EQ(get_disorder_ns(later_offset), 5);
 }
 
 // A merger runs for months, and the size of its sources' blocks follows their rates.

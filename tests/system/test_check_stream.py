@@ -12,5 +12,5 @@ def test_stream_keeps_its_promises_and_planted_violations_are_caught() -> None:
         env=os.environ | {"CURLEW_BUILD_DIRECTORY": str(BUILD_DIRECTORY.resolve())},
     )
     assert result.returncode == 0, result.stdout + result.stderr
-    assert result.stdout.count(": caught\n") == 25
+    assert result.stdout.count(": caught\n") == 26
     assert "unsynchronized: 0," not in result.stdout
