@@ -12,6 +12,9 @@ A backfill in random order left complete slices without its events.
 **Fix:** A range may have blocks without events of its cell. The publisher unites the entries of a file and a cell across growing distances until the page or listing fits, and a merger does so for the ranges of one slice.
 No range is extended over a listed loss. Fitting the limits was not enough: thousands of ranges for each slice timed out, and 32 slices stayed sealed. So beyond 32 extra ranges, a merger also unites those within 64 KiB.
 
+A tester of this fix found that wider ranges made a merger wait for a merged file that had since been deleted. The mergers now keep what they have of an absent file without a skipped range
+(`WiderRangesOfADeletedFileLeaveNothingToWaitFor`).
+
 **Cost:** None for an index in order. Otherwise a slice retrieves the blocks in between, and a revision may merge that file again. A backfill of 16 million events in random order over 5 minutes makes
 each of its 600 slices read the whole file. On a machine with a load of 125, the mergers added about 13,000 of its events a second, and that run was not continued to its end.
 

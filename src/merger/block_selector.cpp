@@ -8,7 +8,7 @@ namespace curlew {
 
 BlockSelector::BlockSelector(const SliceManifest& manifest,
                              std::span<const Result<SourceListing>> listings,
-                             const std::map<StampFileId, std::string>& failed_replacements)
+                             const ReplacementFailures& failed_replacements)
     : manifest_(manifest), failed_replacements_(failed_replacements) {
   std::vector<StampFileId> listed_ids;
   for (const Result<SourceListing>& listing : listings) {
@@ -59,12 +59,15 @@ std::string BlockSelector::select_file_blocks(NewBlocks file_blocks, SourceListi
   std::uint64_t begin_offset = file != nullptr ? file->end_offset : 0;
   std::string error;
   if (file != nullptr && has_restored_blocks(*file, ranges)) {
-    if (const auto failure = failed_replacements_.find(id); failure != failed_replacements_.end()) {
-      error = failure->second;
-    } else if (can_replace_file(*file, ranges, listing)) {
+    const auto failure = failed_replacements_.find(id);
+    if (failure == failed_replacements_.end() && can_replace_file(*file, ranges, listing)) {
       replaced_ends.emplace(id, std::exchange(begin_offset, 0));
-    } else {
+    } else if (failure == failed_replacements_.end() ||
+               (failure->second.is_absent && file->skipped_ranges.empty())) {
+      // United ranges also add bytes, to a file that may have been deleted after its merge.
       listing.has_gap = true;
+    } else {
+      error = failure->second.error;
     }
   }
   for (ListedRange& range : ranges) {

@@ -6,14 +6,20 @@
 
 namespace curlew {
 
+/// Why a file could not be merged again from its start.
+struct ReplacementFailure {
+  std::string error;
+  bool is_absent = false;
+};
+using ReplacementFailures = std::map<StampFileId, ReplacementFailure>;
+
 /// Selects the listed blocks that a slice lacks. A file keeps the source name that it has in the
 /// slice, and is read from only one source.
 class BlockSelector {
  public:
-  /// `failed_replacements` has the error of each file that could not be merged from its start.
   /// `manifest` must not change during the selection.
   BlockSelector(const SliceManifest& manifest, std::span<const Result<SourceListing>> listings,
-                const std::map<StampFileId, std::string>& failed_replacements);
+                const ReplacementFailures& failed_replacements);
 
   /// Consumes the ranges of `listing`, and sets its gap if it has restored blocks that cannot be
   /// merged. Returns why some blocks cannot be read from this source, or an empty string.
@@ -32,7 +38,7 @@ class BlockSelector {
                                                    const StampFileId& id) const;
 
   const SliceManifest& manifest_;
-  const std::map<StampFileId, std::string>& failed_replacements_;
+  const ReplacementFailures& failed_replacements_;
   /// The source name of each listed and merged file.
   std::map<StampFileId, const std::string*> holders_;
   std::map<StampFileId, std::uint64_t> listed_ends_;  ///< From the first source that lists it.

@@ -22,7 +22,7 @@ constexpr std::size_t kMinRefreshedVersionCount = 16;
 struct FailedInputs {
   /// By the merger's index and SliceData::id: the problem, until it is reported.
   std::map<std::pair<std::size_t, std::uint64_t>, std::string> data;
-  std::map<StampFileId, std::string> replaced_files;  ///< With the error.
+  ReplacementFailures replaced_files;
 };
 
 bool overlaps_gap(const StreamInterval& slice, const SourceListing& listing,
@@ -230,7 +230,8 @@ class SliceUpdate {
       if (const auto replaced = replaced_ends_.find(blocks.ranges.front().file.get_id());
           replaced != replaced_ends_.end() &&
           (!is_merged || blocks.end_offset < replaced->second)) {
-        failed_inputs_.replaced_files.emplace(replaced->first, describe_error(blocks));
+        failed_inputs_.replaced_files.emplace(
+            replaced->first, ReplacementFailure{describe_error(blocks), blocks.is_absent});
       }
     }
     return failed_inputs_.replaced_files.size() == previous_count;

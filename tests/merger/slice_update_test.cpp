@@ -38,9 +38,11 @@ class DamagedBlockTest : public testing::Test {
     const SliceJob job{.interval = {0, 10},
                        .sources = {{.listing = std::make_shared<SourceListing>(listing_)}},
                        .table = table_};
-    return update_slice(job, sources_, io_).value().stored_manifest;
+    outcome_ = update_slice(job, sources_, io_).value();
+    return outcome_.stored_manifest;
   }
 
+  SliceOutcome outcome_;
   std::vector<StreamSource> sources_{{.name = "host"}};
   SourceListing listing_{.version = {.index_id = 2},
                          .watermark_ns = 10,
@@ -69,6 +71,18 @@ TEST_F(DamagedBlockTest, UnreadLateBlockGivesAGapOnceTheSourceHasLostIt) {
   // A new index with --since declares that the host has every event.
   listing_.has_gap = false;
   EXPECT_EQ(update_from({revision}).value().get_state(), SourceState::kComplete);
+}
+
+TEST_F(DamagedBlockTest, WiderRangesOfADeletedFileLeaveNothingToWaitFor) {
+  for (const bool is_absent : {true, false}) {
+    ON_CALL(io_, merge_revision).WillByDefault([is_absent](auto, auto blocks) {
+      blocks[0].error = "it cannot be read";
+      blocks[0].is_absent = is_absent;
+      return std::nullopt;
+    });
+    update_from({make_revision(true, SourceState::kComplete, 200)});
+    EXPECT_EQ(outcome_.sources.at(0).version.has_value(), is_absent);
+  }
 }
 
 TEST_F(DamagedBlockTest, JoinTakesTheRevisionWithTheBlock) {
