@@ -33,7 +33,9 @@ bool is_file_system_full(const std::filesystem::path& directory) {
   constexpr std::uintmax_t kMinFreeBytes = 64 << 10;
   std::error_code error;
   const std::filesystem::space_info space = std::filesystem::space(directory, error);
-  return !error && (geteuid() == 0 ? space.free : space.available) < kMinFreeBytes;
+  // A file system without a limit reports no blocks.
+  return !error && space.capacity != 0 &&
+         (geteuid() == 0 ? space.free : space.available) < kMinFreeBytes;
 }
 
 }  // namespace

@@ -125,11 +125,11 @@ Result<> ResultStore::connect_to_database(const StoreLocation& location, StoreAc
   if (layout_ != StoreLayout::kCurrent) {
     return {};
   }
-  if (access == StoreAccess::kWrite && dialect_ == SqlDialect::kPostgresql) {
-    CURLEW_RETURN_IF_ERROR(prepare_start_table(*connection_));
-    has_start_table_ = true;
-  } else {
-    CURLEW_ASSIGN_OR_RETURN(has_start_table_, has_start_table(*connection_, dialect_));
+  if (dialect_ == SqlDialect::kPostgresql) {
+    if (access == StoreAccess::kWrite) {
+      CURLEW_RETURN_IF_ERROR(prepare_start_table(*connection_));
+    }
+    CURLEW_ASSIGN_OR_RETURN(has_start_table_, can_use_start_table(*connection_, access));
   }
   // Without its identifier, a store is still readable, but cannot count toward a majority.
   const auto rows = connection_->run_query({"SELECT store_id FROM curlew_identity"});
@@ -374,7 +374,8 @@ Result<std::vector<BatchKey>> ResultStore::list_last_keys(
 }
 
 Result<> ResultStore::record_last_keys() {
-  return commit_statements(std::array{make_start_backfill_statement()});
+  return has_start_table_ ? commit_statements(std::array{make_start_backfill_statement()})
+                          : Result<>{};
 }
 
 Result<std::vector<BatchReference>> ResultStore::scan_table() {

@@ -24,6 +24,15 @@ constexpr const char* kRaiseLastSequence =
     " (excluded.run_id, excluded.shard, excluded.start_id)"
     " AND starts.last_sequence < excluded.last_sequence";
 
+/// Each role gets the rights that it has on curlew_batches.
+constexpr const char* kCopyPrivileges =
+    "DO $$DECLARE item record; BEGIN FOR item IN SELECT acl.* FROM pg_class,"
+    " aclexplode(coalesce(relacl, acldefault('r', relowner))) AS acl"
+    " WHERE oid = 'curlew_batches'::regclass LOOP"
+    " EXECUTE format('GRANT %s ON curlew_starts TO %s', item.privilege_type,"
+    " CASE item.grantee WHEN 0 THEN 'PUBLIC' ELSE item.grantee::regrole::text END);"
+    " END LOOP; END$$";
+
 /// SQLite cannot change a primary key, so the table is copied.
 std::vector<SqlStatement> list_upgrade_statements(SqlDialect dialect) {
   if (dialect == SqlDialect::kPostgresql) {
@@ -147,24 +156,34 @@ Result<> prepare_schema(SqlConnection& connection, SqlDialect dialect) {
   return {};
 }
 
-Result<bool> has_start_table(SqlConnection& connection, SqlDialect dialect) {
-  return dialect == SqlDialect::kPostgresql
-             ? has_column(connection, dialect, "curlew_starts", "last_sequence")
-             : false;
+Result<bool> can_use_start_table(SqlConnection& connection, StoreAccess access) {
+  const char* text =
+      access == StoreAccess::kRead
+          ? "SELECT 1 WHERE has_table_privilege(to_regclass('curlew_starts'), 'SELECT')"
+          : "SELECT 1 FROM to_regclass('curlew_starts') AS id WHERE has_table_privilege(id, "
+            "'SELECT') AND has_table_privilege(id, 'INSERT') AND has_table_privilege(id, 'UPDATE')";
+  CURLEW_ASSIGN_OR_RETURN(const auto rows, connection.run_query({text}));
+  return !rows.empty();
 }
 
 Result<> prepare_start_table(SqlConnection& connection) {
-  CURLEW_ASSIGN_OR_RETURN(const bool has_table,
-                          has_start_table(connection, SqlDialect::kPostgresql));
+  CURLEW_ASSIGN_OR_RETURN(const bool has_table, has_column(connection, SqlDialect::kPostgresql,
+                                                           "curlew_starts", "last_sequence"));
   if (has_table) {
     return {};
   }
   // The lock conflicts only with itself, so that a concurrent writer waits and then sees the table.
-  CURLEW_RETURN_IF_ERROR(connection.commit_transaction(std::array<SqlStatement, 2>{
+  const auto creation = connection.commit_transaction(std::array<SqlStatement, 3>{
       {{"LOCK TABLE curlew_identity IN SHARE UPDATE EXCLUSIVE MODE"},
        {"CREATE TABLE IF NOT EXISTS curlew_starts (run_id TEXT NOT NULL, shard BIGINT NOT NULL,"
         " start_id TEXT NOT NULL, last_sequence BIGINT NOT NULL,"
-        " PRIMARY KEY (run_id, shard, start_id))"}}}));
+        " PRIMARY KEY (run_id, shard, start_id))"},
+       {kCopyPrivileges}}});
+  if (!creation) {
+    // A role without the right to create it commits as release 0.6.0 does.
+    return creation.error().kind == ErrorKind::kFailure ? tl::unexpected(creation.error())
+                                                        : Result<>{};
+  }
   // A damaged page among the earlier batches must not refuse new ones. A repair tries again.
   const auto backfill = connection.commit_transaction(std::array{make_start_backfill_statement()});
   if (!backfill && backfill.error().kind == ErrorKind::kFailure) {
@@ -191,7 +210,8 @@ SqlStatement make_start_statement(const BatchKey& last_key) {
 std::vector<SqlStatement> list_index_rebuild_statements() {
   return {{"REINDEX TABLE curlew_batches"},
           {"REINDEX TABLE curlew_run_stores"},
-          {"REINDEX TABLE curlew_starts"}};
+          {"DO $$BEGIN REINDEX TABLE curlew_starts;"
+           " EXCEPTION WHEN undefined_table OR insufficient_privilege THEN NULL; END$$"}};
 }
 
 }  // namespace curlew

@@ -27,9 +27,10 @@ enum class StoreLayout {
 // and no page has both. SQLite's integrity check finds such a loss. Release 0.6.0 ignores the
 // table.
 
-[[nodiscard]] Result<bool> has_start_table(SqlConnection& connection, SqlDialect dialect);
+/// Returns whether curlew_starts exists, and this role has the rights for `access`.
+[[nodiscard]] Result<bool> can_use_start_table(SqlConnection& connection, StoreAccess access);
 
-/// Creates curlew_starts if it is missing. Requires StoreLayout::kCurrent and PostgreSQL.
+/// Creates curlew_starts if it is missing and this role may. Requires StoreLayout::kCurrent.
 [[nodiscard]] Result<> prepare_start_table(SqlConnection& connection);
 
 /// Raises curlew_starts to the contents of curlew_batches.

@@ -147,7 +147,9 @@ def test_stalled_daemons_make_the_run_invalid(tmp_path: Path) -> None:
 @requires_mount_namespace
 def test_full_temporary_directory_makes_the_run_invalid(tmp_path: Path) -> None:
     (tmp_path / "disk").mkdir()
-    script = 'mount -t tmpfs -o size=32m none disk && TMPDIR=$PWD/disk exec "$@"'
+    # A tmpfs without a limit reports no free blocks, and is not full.
+    script = "mount -t tmpfs -o size=32m none disk && TMPDIR=$PWD/disk"
+    script += ' && mount -t tmpfs -o size=0 none /dev/shm && export TMPDIR && exec "$@"'
     command = build_command("curlew-bench", "live", write_scenario(tmp_path, 20), "--json")
     with start_program(
         *("/usr/bin/unshare", "--mount", "sh", "-c", script, "sh", *command),
@@ -160,6 +162,7 @@ def test_full_temporary_directory_makes_the_run_invalid(tmp_path: Path) -> None:
             Path(f"/proc/{bench.pid}/cwd/disk/filler").write_bytes(bytes(32 << 20))
         score = read_score(bench, expected_exit_code=1)
     assert any("disk was full" in reason for reason in score["invalid_reasons"])
+    assert not any("shm was full" in reason for reason in score["invalid_reasons"])
 
 
 def test_live_run_counts_alarms(tmp_path: Path) -> None:

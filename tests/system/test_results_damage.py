@@ -156,6 +156,26 @@ def test_runs_without_a_recorded_end_get_one(
     assert_loss_is_reported(tmp_path, url)
 
 
+def test_roles_keep_their_rights_on_a_store_of_0_6_0(cluster: Cluster, tmp_path: Path) -> None:
+    record_run(tmp_path, "earlier", cluster.options[0])
+    cluster.query_as_superuser(
+        0,
+        "DROP TABLE curlew_starts; CREATE ROLE writer; CREATE ROLE reader;"
+        " GRANT ALL ON ALL TABLES IN SCHEMA public TO writer;"
+        " GRANT SELECT ON ALL TABLES IN SCHEMA public TO reader",
+    )
+    writer_url, reader_url = (
+        f"postgresql://postgres@/curlew?host={cluster.get_data_directory(0)}"
+        f"&port={cluster.ports[0]}&options=-c%20role%3D{role}"
+        for role in ("writer", "reader")
+    )
+    for name, url in (("before", writer_url), ("owner", cluster.urls[0]), ("after", writer_url)):
+        record_run(tmp_path, name, f"--results={url}")
+        run_bench(tmp_path, "results", "repair", f"--results={reader_url}")
+    run_query(cluster.urls[0], "DELETE FROM curlew_batches WHERE run_id = 'after'")
+    assert_loss_is_reported(tmp_path, reader_url)
+
+
 @pytest.mark.parametrize(("catalog", "column"), [("pg_class", "oid"), ("pg_attribute", "attrelid")])
 def test_single_store_that_lost_a_catalog_page_is_not_empty(
     cluster: Cluster, tmp_path: Path, catalog: str, column: str
