@@ -338,7 +338,9 @@ class PostgresqlConnection final : public SqlConnection {
 std::vector<ConnectionOptions> list_hosts(PGconn& connection) {
   std::vector<ConnectionOptions> hosts;
   for (const char* keyword : {"host", "hostaddr", "port"}) {
-    std::istringstream list(get_connection_option(connection, keyword));
+    const std::string text = get_connection_option(connection, keyword);
+    // The last element can be empty too.
+    std::istringstream list(text.empty() ? text : text + ',');
     std::size_t index = 0;
     for (std::string value; std::getline(list, value, ','); ++index) {
       hosts.resize(std::max(hosts.size(), index + 1));

@@ -11,7 +11,14 @@ from pathlib import Path
 
 import pytest
 from postgres_nodes import NODE_INDEXES, PSQL, SCRIPT, Cluster, create_cluster, run_query
-from programs import SOURCE_DIRECTORY, find_free_port, run_program, start_program, wait_until
+from programs import (
+    SOURCE_DIRECTORY,
+    build_command,
+    find_free_port,
+    run_program,
+    start_program,
+    wait_until,
+)
 from recorded_runs import (
     SELECT_BATCHES,
     read_sqlite_batches,
@@ -175,6 +182,26 @@ def test_url_with_several_hosts_must_name_replicas(cluster: Cluster, tmp_path: P
     cluster.replace_disk(1, cluster.directory / "replica")
     cluster.resume_nodes()
     assert "passed" in run_bench(tmp_path, "results", option)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can create a network namespace")
+def test_url_with_several_hosts_on_the_default_port_is_refused(tmp_path: Path) -> None:
+    script = """
+        ip link set lo up
+        "$0" start "$@" & trap 'kill $!; wait' EXIT
+        url=$("$0" urls --timeout=300 "$@" | head -n 1)
+        until "$0" status "$@"; do sleep 0.1; done
+        "$BENCH" results "${url/127.0.0.1:5432/127.0.0.1,127.0.0.2}"
+        """
+    with create_cluster() as cluster:
+        nodes = ",".join(f"127.0.0.{index + 1}:5432" for index in NODE_INDEXES)
+        result = run_program(
+            *("/usr/bin/unshare", "--net", "bash", "-ec", script, SCRIPT),
+            *("--directory", cluster.directory, "--nodes", nodes),
+            cwd=tmp_path,
+            env=os.environ | {"BENCH": build_command("curlew-bench")[0]},
+        )
+    assert "independent servers" in result.stderr, result.stderr
 
 
 def test_servers_require_tls_and_the_password_and_keep_their_settings(cluster: Cluster) -> None:

@@ -250,7 +250,7 @@ class Host:
         """Consecutive seeds give each host both modes. A host has that of its control host."""
         if self.plan.is_interleaved is not None:
             return self.plan.is_interleaved
-        name_hash = zlib.crc32(self.plan.name.encode()) if self.plan.steps else 0
+        name_hash = zlib.crc32(self.plan.name.encode()) if self.plan.steps else 1
         return (self.session.seed + name_hash) % 2 == 0
 
     def _start_probe(self) -> None:
