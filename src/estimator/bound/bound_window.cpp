@@ -137,10 +137,13 @@ bool BoundWindow::move_window(CounterTime min_start, double max_width_ns) {
 ExchangeLog BoundWindow::compact_log(CounterTime min_start,
                                      const std::optional<DriftInterval>& drift) const {
   const Duration min_length = compute_window_length(settings_.envelope, {});
+  // The spacing of a full window would leave a young one too few rounds for its drift limits.
+  const Duration length =
+      drift ? min_length : std::min(min_length, 2 * (bound_.get_counter() - log_.start));
   return make_compact_log(
       log_, {.min_start = min_start,
              .spacing = round_to_duration((drift ? kSavedSpacingShare : kSpacingShare) *
-                                          to_nanoseconds(min_length)),
+                                          to_nanoseconds(length)),
              .max_span = std::max(min_length, kMaxLearningTime),
              .drift = drift});
 }
