@@ -32,12 +32,15 @@ A writer also compares the valid frames on the disk with the count in the shared
 **Problem.** [A commit counted for ever](bug-vote-of-emptied-store.md), although its store had lost it and a repair had found nothing to restore.
 
 **Invariant.** A batch is acknowledged only if a majority had it at one instant. From then on, a repair finds it.
-Each store of that majority therefore reads the batch back after the latest commit of it in any store.
+Each store of that majority therefore reads the batch back after all of them have committed it.
 
 Confirming only votes that are older than some timeout was rejected: a store can be emptied and repaired within any timeout. Confirming before the deciding
 commit was rejected too, because that commit can wait for a lock. A single store needs no confirmation.
 
 **Cost.** With three healthy PostgreSQL stores, a commit takes 2.5 to 2.6 ms against 1.6 to 2.1 ms at 45846d31, and a burst gives 740 to 770 batches a second against 990 to 1,200.
 That is `compare_stores.py --cases none:0`, in three alternating runs on an idle machine, and includes the [membership's](store-membership.md) further row.
+
+A third store's commit used to make the first two confirm again, and each commit repeated two rows of the membership. Without both, and with the row of `curlew_starts`, the median was 1.9 and 3.0 ms,
+against 2.8 and 3.4 before and 1.5 and 1.9 at 45846d31, in two alternating runs on an overloaded machine. That is too noisy for a figure. The confirmation's round trip remains.
 
 The outbox is deleted only after a majority has listed every batch of the shard.
