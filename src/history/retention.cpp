@@ -50,8 +50,8 @@ Result<> write_quiet_periods(std::span<const QuietPeriod> periods,
 }
 
 /// Replaces `files`, which are of one series and in order, by one thinned file. Keeps those that
-/// cannot be read.
-Result<> thin_files(std::span<const HistoryFile> files) {
+/// cannot be read, and returns their size.
+Result<std::uint64_t> thin_files(std::span<const HistoryFile> files) {
   const std::filesystem::path directory = files.back().path.parent_path();
   // The next attempt replaces the file that a failed one leaves.
   const std::filesystem::path temporary_path = directory / ".evidence.new";
@@ -77,7 +77,9 @@ Result<> thin_files(std::span<const HistoryFile> files) {
   }
   CURLEW_RETURN_IF_ERROR(commit_file(output, temporary_path, path));
   CURLEW_RETURN_IF_ERROR(sync_directory(directory));
+  std::uint64_t unreadable_size = 0;
   for (const HistoryFile& file : files) {
+    unreadable_size += defects.unreadable_files.contains(&file) ? file.size : 0;
     // A failed attempt can have left one with the number of a complete file.
     if (std::error_code error; file.number != files.back().number) {
       std::filesystem::remove(get_quiet_path(file.path), error);
@@ -87,7 +89,7 @@ Result<> thin_files(std::span<const HistoryFile> files) {
       return make_failure("cannot delete {}: {}", file.path.string(), error.message());
     }
   }
-  return {};
+  return unreadable_size;
 }
 
 /// Orders `files`, which are in the order of their numbers, as a reader orders their first blocks.
@@ -118,9 +120,17 @@ void sort_files_by_age(std::vector<HistoryFile>& files) {
                            [&ranks](const HistoryFile& file) { return ranks[file.path]; });
 }
 
-}  // namespace
+struct ExpiryProgress {
+  /// Whether no further file needs to expire.
+  bool is_finished = false;
+  /// Of the files that should have expired, and could not be read.
+  std::uint64_t unreadable_size = 0;
+};
 
-Result<bool> expire_history_files(const HistoryFile& open_file, std::uint64_t max_byte_count) {
+/// As expire_history_files(), for the oldest files that have about `max_expired_size` bytes.
+Result<ExpiryProgress> expire_oldest_files(const HistoryFile& open_file,
+                                           std::uint64_t max_byte_count,
+                                           std::uint64_t max_expired_size) {
   CURLEW_ASSIGN_OR_RETURN(std::vector<HistoryFile> files,
                           list_history_files(open_file.path.parent_path()));
   std::erase_if(files, [&](const HistoryFile& file) { return file.path == open_file.path; });
@@ -135,7 +145,7 @@ Result<bool> expire_history_files(const HistoryFile& open_file, std::uint64_t ma
     sort_files_by_age(files);
   }
   const std::uint64_t target_size =
-      std::max(max_complete_size, complete_size - std::min(complete_size, kMaxExpiredSize));
+      std::max(max_complete_size, complete_size - std::min(complete_size, max_expired_size));
   std::map<std::string, std::vector<HistoryFile>> inputs_by_series;
   for (const HistoryFile& file : files) {
     if (file.is_thinned || complete_size > target_size) {
@@ -143,12 +153,29 @@ Result<bool> expire_history_files(const HistoryFile& open_file, std::uint64_t ma
       complete_size -= file.is_thinned ? 0 : file.size;
     }
   }
+  ExpiryProgress progress{.is_finished = complete_size <= max_complete_size};
   for (const auto& [series, inputs] : inputs_by_series) {
     if (inputs.size() > 1 || !inputs.front().is_thinned) {
-      CURLEW_RETURN_IF_ERROR(thin_files(inputs));
+      CURLEW_ASSIGN_OR_RETURN(const std::uint64_t unreadable_size, thin_files(inputs));
+      progress.unreadable_size += unreadable_size;
     }
   }
-  return complete_size <= max_complete_size;
+  return progress;
+}
+
+}  // namespace
+
+Result<bool> expire_history_files(const HistoryFile& open_file, std::uint64_t max_byte_count) {
+  // An unreadable file stays the oldest, so it must not use up the limit.
+  for (std::uint64_t unreadable_size = 0;;) {
+    CURLEW_ASSIGN_OR_RETURN(
+        const ExpiryProgress progress,
+        expire_oldest_files(open_file, max_byte_count, kMaxExpiredSize + unreadable_size));
+    if (progress.is_finished || progress.unreadable_size <= unreadable_size) {
+      return progress.is_finished;
+    }
+    unreadable_size = progress.unreadable_size;
+  }
 }
 
 }  // namespace curlew

@@ -314,6 +314,24 @@ TEST_F(HistoryFilesTest, UnreadableFileDoesNotExpire) {
               testing::AllOf(testing::Contains(7), testing::SizeIs(testing::Le(33))));
 }
 
+TEST_F(HistoryFilesTest, LargeUnreadableFilesDoNotStopTheExpiry) {
+  std::filesystem::create_directory(history_directory);
+  std::vector<std::filesystem::path> paths;
+  for (std::uint64_t number = 1; number <= 3; ++number) {
+    paths.push_back(
+        state_directory.write_file("history/" + HistoryFile{.number = number}.format_name(),
+                                   view_as_text(encode_quiet_block(number))));
+    std::filesystem::resize_file(paths.back(), number < 3 ? 16 << 20 : 2 << 20);
+    if (number < 3) {
+      std::filesystem::permissions(paths.back(), std::filesystem::perms::none);
+    }
+  }
+  HistoryWriter writer(history_directory, 1 << 20);
+  run_without_capabilities([&writer] { ASSERT_TRUE(writer.append_blocks(encode_quiet_block(4))); });
+  EXPECT_TRUE(exists(paths[0]) && exists(paths[1]));
+  EXPECT_FALSE(exists(paths[2]));
+}
+
 TEST_F(HistoryFilesTest, BackupThatIsCopiedInAfterTheLossOfTheStateOverwritesNothing) {
   const auto backup_directory = state_directory.get_path() / "backup";
   ASSERT_TRUE(
