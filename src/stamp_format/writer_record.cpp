@@ -59,7 +59,10 @@ FileCondition classify_file(const FileEvidence& evidence, std::uint64_t valid_si
   if (record.has_flag(WriterRecord::kHasFailed)) {
     return FileCondition::kWriterFailed;
   }
-  if (record.has_flag(WriterRecord::kHasRefusedEvents | WriterRecord::kHasPendingRefusal) ||
+  // A pending refusal moves to the next file's record, and a power loss can undo its removal here.
+  const bool has_pending_refusal = record.has_flag(WriterRecord::kHasPendingRefusal) &&
+                                   record.last_block_kind == BlockKind::kOrdinary;
+  if (record.has_flag(WriterRecord::kHasRefusedEvents) || has_pending_refusal ||
       last.header.totals.refused_event_count != 0) {
     return FileCondition::kHasRefusedEvents;
   }

@@ -264,6 +264,14 @@ TEST_F(PendingRefusalTest, IsALossOnceTheWriterHasEnded) {
   EXPECT_EQ(list_interval(get_second(3)).losses.size(), 1U);
 }
 
+TEST_F(PendingRefusalTest, CountsOnlyInTheRecordOfAnOpenFile) {
+  using namespace stamp_format;
+  FileEvidence evidence{.record = WriterRecord{.flags = WriterRecord::kHasPendingRefusal}};
+  EXPECT_EQ(classify_file(evidence, 0), FileCondition::kHasRefusedEvents);
+  evidence.record->last_block_kind = BlockKind::kEndOfFile;
+  EXPECT_EQ(classify_file(evidence, 0), FileCondition::kUnfinished);
+}
+
 TEST_F(PendingRefusalTest, IsNoLossAfterARetry) {
   kill_writer(/*has_retried=*/true);
   EXPECT_THAT(find_incomplete_seconds(), IsEmpty());
