@@ -8,7 +8,8 @@
 
 **Cause:** That merger copies a slice only once it has expired on its holders, and they deleted its group within 2 s.
 
-**Fix:** `ExpiryGuard` keeps a group until a peer whose retention still covers each slice has an including revision. The checkpoint has each peer's retention, so a restart waits for a peer that is down.
+**Fix:** `ExpiryGuard` keeps a group until a peer whose retention still covers each slice has an including revision. A peer whose retention is unknown counts as having the longest. The first version assumed the shortest, and its tester lost the same events by
+restarting with a changed line, which discards the checkpoint that has the peers' retentions.
 A disk that is over 90% full is freed regardless, because a shorter retention is the remedy for that.
 
 **Cost:** None with equal retentions. Otherwise one request to each peer for each deleted slice.

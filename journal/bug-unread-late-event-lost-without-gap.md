@@ -8,7 +8,7 @@
 
 **Cause:** A manifest recorded listed blocks only if their file was proved absent. A complete slice ignores the gap of a new index.
 
-**Fix:** A complete slice stores the end of each file's unread late blocks, which does not change its state. A later listing that lacks them and has a gap makes them required.
+**Fix:** A complete slice stores the end of each file's unread late blocks, which does not change its state. A later listing that lacks them and has a gap makes them required, and so does the removal or replacement of the host, which a tester of this fix found missing.
 
 A late change whose job has not yet run leaves no such record. The scheduler's sets of slices are supersets, so a gap from them would often be false and permanent.
 

@@ -80,6 +80,10 @@ def run_check(fleet: Fleet, options: argparse.Namespace) -> bool:
     for name in fleet.writer_names:
         fleet.close_writer(name)
     fleet.record_writers()
+    if fleet.disks:
+        fleet.accepts_reboots = True
+        fleet.kill_process("merger0.stream")
+        fleet.start_process("merger0.stream")
     start_time = time.monotonic()
     if not (violations := wait_for_recovery(fleet)):
         # A reader that starts now has only what the mergers have kept.

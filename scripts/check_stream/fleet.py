@@ -77,6 +77,7 @@ class Fleet(contextlib.ExitStack):
         # A power loss has undone the last rename of these manifests, which their merger repeats.
         self.unrenamed_paths: set[Path] = set()
         self.power_losses: list[tuple[str, int, int]] = []  # The host, and the times of its loss.
+        self.accepts_reboots = False
         self.lost_disk_count = 0
         self.restored_names: set[str] = set()  # Of the stamp files that the lost host's disk got.
         # A stopped server's port must not be taken by another program.
@@ -182,8 +183,7 @@ class Fleet(contextlib.ExitStack):
                 *("--output-dir", self.directory / node, "--index", self.mergers.index(node)),
                 *("--threads=2", "--takeover-timeout=1s", f"--max-memory-mib={MAX_MEMORY_MIB}"),
                 *self.list_merger_options(node),
-                # A reboot that no merger has seen looks like a rollback, and these have none.
-                *(["--accept-reboots-before", start_ns + 10**15] if self.disks else []),
+                *(["--accept-reboots-before", time.time_ns()] if self.accepts_reboots else []),
             ]
         if role in SERIES:
             source_index = self.record.sources.index(f"{node}/{role}.stamps")
@@ -197,7 +197,9 @@ class Fleet(contextlib.ExitStack):
                 "start_ns": start_ns,
             }
         else:
-            states = ("complete", *(["gap"] if self.record.lost_host else []))
+            # A reboot that no merger has seen has a gap until the operator accepts it.
+            accepts_gaps = bool(self.record.lost_host or self.disks and not self.accepts_reboots)
+            states = ("complete", *(["gap"] if accepts_gaps else []))
             states += ("gap", "sealed") if role == "sealed" else ()
             if role in self.reader_runs:  # A later reader may start in the past or the future.
                 offset_ns = self.generator.randrange(time.time_ns() + 10**9 - start_ns)
@@ -210,7 +212,7 @@ class Fleet(contextlib.ExitStack):
                 "mergers": [self.network.urls["reader", merger] for merger in self.mergers],
                 "from_ns": start_ns,
                 "sealed": role == "sealed",
-                "accept_gaps": bool(self.record.lost_host) and role != "sealed",
+                "accept_gaps": accepts_gaps and role != "sealed",
                 "ca_file": self.certificates / "ca.pem",
                 "cert_file": self.certificates / "client.pem",
                 "curlewctl": PROGRAM_DIRECTORY / "curlewctl",

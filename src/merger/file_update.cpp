@@ -79,6 +79,14 @@ void require_bytes(MergedFile& file, std::uint64_t end_offset) {
   }
 }
 
+void require_unread_bytes(MergedSource& source) {
+  for (MergedFile& file : source.files) {
+    if (file.unread_end_offset > file.checked_end_offset) {
+      require_bytes(file, file.unread_end_offset);
+    }
+  }
+}
+
 void clear_file_gap(MergedFile& file) {
   file.skipped_ranges.clear();
   if (file.has_gap()) {

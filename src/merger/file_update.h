@@ -24,6 +24,9 @@ void add_merged_blocks(MergedFile& file, std::span<const ListedRange> ranges,
 /// Gives `file` a gap unless it has merged the bytes up to `end_offset`.
 void require_bytes(MergedFile& file, std::uint64_t end_offset);
 
+/// For a source that no longer lists the late blocks which could not be read.
+void require_unread_bytes(MergedSource& source);
+
 /// Ends the gap of `file`, once it has every block of a listing that has no gap.
 void clear_file_gap(MergedFile& file);
 

@@ -289,7 +289,9 @@ std::vector<std::uint32_t> PeerTracker::list_unavailable_mergers() const {
 std::vector<std::size_t> PeerTracker::list_retaining_peers(std::int64_t age_ns) const {
   std::vector<std::size_t> indexes;
   for (std::size_t index = 0; index < peers_.size(); ++index) {
-    if (peers_[index].retention_ns - options_.retention_ns > age_ns) {
+    if (const Peer& peer = peers_[index];
+        peer.retention_ns == 0 ? !is_own(peer) && peer.has_run
+                               : peer.retention_ns - options_.retention_ns > age_ns) {
       indexes.push_back(index);
     }
   }

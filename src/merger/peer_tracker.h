@@ -64,7 +64,8 @@ class PeerTracker {
   /// Returns the lowest `next_slice` in the peers' last statuses.
   [[nodiscard]] std::optional<std::int64_t> find_min_next_slice() const;
   [[nodiscard]] std::vector<std::uint32_t> list_unavailable_mergers() const;
-  /// Returns the peers that still keep a slice which this merger let expire `age_ns` ago.
+  /// Returns the peers that may still keep a slice which this merger let expire `age_ns` ago. That
+  /// includes one whose retention is unknown.
   [[nodiscard]] std::vector<std::size_t> list_retaining_peers(std::int64_t age_ns) const;
 
   [[nodiscard]] bool is_available(std::size_t index) const { return peers_[index].is_available; }

@@ -153,6 +153,10 @@ void settle_members(const SliceJob& job, std::span<const StreamSource> lines,
     if (record == nullptr) {
       continue;
     }
+    if (record->is_retired ||
+        (line != nullptr && !can_read_source(*record, line, &source, job.interval))) {
+      require_unread_bytes(source);
+    }
     // Events after a `to` also refute an edit that this merger does not know yet.
     if (has_events(source) &&
         (record->is_after_lifetime(job.interval) ||

@@ -346,10 +346,8 @@ class SliceUpdate {
       source.version = listing.version;
       source.version_watermark_ns = listing.watermark_ns;
       outcome.version = listing.version;
+      require_unread_bytes(source);
       for (MergedFile& file : source.files) {
-        if (file.unread_end_offset > file.checked_end_offset) {
-          require_bytes(file, file.unread_end_offset);
-        }
         if (!has_gap && file.id != get_rollback_file_id(listing.version.index_id)) {
           clear_file_gap(file);
         }

@@ -230,6 +230,16 @@ TEST(SliceSchedulerRetentionTest, MergerOwnsTheSlicesThatAPeerWithAShorterRetent
   }
 }
 
+TEST(SliceSchedulerRetentionTest, PeerWithAnUnknownRetentionMayKeepAnySlice) {
+  SliceScheduler scheduler({.grid = {10}, .merger_count = 4, .retention_ns = 100}, 0);
+  const MergerStatus longer{.merger_index = 1, .merger_count = 4, .retention_ns = 150};
+  scheduler.observe_peer(1, &longer);
+  scheduler.observe_peer(2, nullptr);
+  scheduler.observe_peer(3, nullptr, /*has_run=*/false);
+  EXPECT_THAT(scheduler.get_peers().list_retaining_peers(40), testing::ElementsAre(1, 2));
+  EXPECT_THAT(scheduler.get_peers().list_retaining_peers(50), testing::ElementsAre(2));
+}
+
 TEST(SliceSchedulerSourceTest, AddedHostCostsNoCheckOfTheEarlierSlices) {
   SliceScheduler scheduler({.grid = {10}, .slices = {0, 1000}, .rechecked_slice_count = 0}, 0);
   scheduler.resume_run({.slices = {0, 1000}, .peers = {{}}});

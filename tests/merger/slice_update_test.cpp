@@ -66,6 +66,9 @@ TEST_F(DamagedBlockTest, UnreadLateBlockGivesAGapOnceTheSourceHasLostIt) {
   });
   revision.manifest = update_from({revision}).value();
   EXPECT_EQ(revision.manifest.get_state(), SourceState::kComplete);
+  table_->records[0].is_retired = true;
+  EXPECT_EQ(update_from({revision}).value().get_state(), SourceState::kGap);
+  table_->records[0].is_retired = false;
   listing_ = {.version = {.index_id = 3}, .watermark_ns = 20, .has_gap = true};
   EXPECT_EQ(update_from({revision}).value().get_state(), SourceState::kGap);
   // A new index with --since declares that the host has every event.
