@@ -7,4 +7,6 @@
   The period replaces the distance from the thread's last answer, so the inline read needs no new state.
 - **Cost.** One out-of-line read in 22 us for each thread in a tight loop, and 64 bytes for each page file that a process has seen.
 - **Limit.** A jump of under 2^16 ticks can escape. Separate processes are not ordered: a new one sees the page and the counter of an earlier instant, and a word that every reader could write would let any application stop the others' time.
+- **Two worlds.** In one, a new process reads at counter value c. In the other, another process has read at c + 1 ms, and the counter and the kernel's clocks have jumped back to c. Until the daemon's next event,
+  the new process has the same page, counter and clocks in both, and must answer in the first.
 - **Test.** `CounterJumpTest.AnotherThreadGetsNoEarlierTime`.

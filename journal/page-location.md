@@ -29,6 +29,8 @@ The daemon's search and wait remain for running readers of earlier releases, and
 ## What remains
 
 - The reader has no check without `/proc`, before Linux 5.8, or through overlayfs, where the file has another device. It also has none at a moment when it has no free descriptor.
+  Such a reader has the same file, mapping and clocks whether or not a parent of its mount was renamed. Giving it no holdover would end its answers at each restart of the daemon, to cover a rename
+  that the new daemon's search or wait must also miss. With the default `durable_ceiling`, the overlap is at most 30 s.
 - A daemon is paused, its directories are deleted, and a second one starts in another PID namespace. Readers now check a page whose writer is 2 s overdue, which cuts the overlap from 141 s to 2 s after the last publication,
   or 2^33 ticks in a tight loop of inline reads. Closing that would take a system call every 5 ms in a healthy host's readers, or a wait of 3 s at every first start.
 

@@ -34,6 +34,7 @@ void Daemon::wait_for_events() {
   timeout = std::min(
       timeout,
       scale_.to_counter_time(is_counter_before(now, due) ? due - now : 0).time_since_epoch());
+  timeout = std::min(timeout, std::max<Duration>(next_file_check_time_ - steady_now, 0s));
   if (!config_.chrony_socket.empty()) {
     // Each status update sends one sample.
     timeout = std::min(timeout, std::max<Duration>(next_status_time_ - steady_now, 0s));

@@ -2,6 +2,7 @@
 
 #include "common/system_clock.h"
 #include "daemon/daemon.h"
+#include "daemon/service_notifier.h"
 #include "daemon/status_log.h"
 
 namespace curlew {
@@ -20,6 +21,13 @@ Result<> Daemon::check_runtime_files() {
   }
   next_file_check_time_ = steady_clock::now() + kFileCheckInterval;
   storage_.retry_load();
+  // The unit's writable mount has followed the old directory. The next daemon sees no replacement,
+  // so this cannot loop.
+  if (storage_.has_read_only_replacement() &&
+      get_service_variable("STATE_DIRECTORY") == config_.state_directory.native()) {
+    return make_failure("{} was replaced; exiting so that the service manager mounts it again",
+                        config_.state_directory.string());
+  }
   if (page_.ownership && page_.vmclock.retry_device(page_.counter.read_ticks())) {
     status_.freeze_detection = page_.get_freeze_detection();
     log_.write_line(LogLevel::kInfo, "vmclock: the device has appeared, and is now used");

@@ -1,6 +1,9 @@
 #include "daemon/state_storage.h"
 
+#include <unistd.h>
+
 #include <algorithm>
+#include <cerrno>
 
 #include "common/duration_text.h"
 
@@ -111,6 +114,7 @@ Result<bool> StateStorage::load_replaced_directory() {
   LoadedCalibrations loaded = store_.load_calibrations();
   CURLEW_RETURN_IF_ERROR(check_complete_load(loaded));
   loaded_lock_count_ = lock_.get_lock_count();
+  has_read_only_replacement_ = ::access(directory_.c_str(), W_OK) != 0 && errno == EROFS;
   if (loaded.generations.empty() || !is_earlier_save(loaded.generations.front(), *first_save_) ||
       !record_load(loaded)) {
     return false;

@@ -48,6 +48,9 @@ class StateStorage {
   [[nodiscard]] Write guard_write(
       Write write, std::function<void()> handle_refusal = [] {});
 
+  /// Returns whether the directory was replaced by one that is read-only in this mount namespace.
+  [[nodiscard]] bool has_read_only_replacement() const { return has_read_only_replacement_; }
+
   [[nodiscard]] Worker& get_worker() { return worker_; }
 
  private:
@@ -70,6 +73,7 @@ class StateStorage {
   LoadedCalibrations loaded_;
   std::atomic<bool> has_loaded_ = false;
   std::atomic<bool> has_calibration_file_ = false;
+  std::atomic<bool> has_read_only_replacement_ = false;
   /// Set while the host runs without the result of the load.
   LateLoadHandler handle_late_load_;
   LateLoadHandler handle_replacement_;

@@ -168,11 +168,13 @@ std::vector<SavedServer> select_distrusted_servers(const std::vector<SavedServer
   std::vector<SavedServer> distrusted_servers;
   for (const SavedServer& server : servers) {
     if (server.declaration_state != DeclarationState::kTrusted) {
-      distrusted_servers.push_back({.identity = {.name = server.identity.name,
-                                                 .source_address = server.identity.source_address,
-                                                 .address = server.identity.address},
-                                    .min_delays = server.min_delays,
-                                    .declaration_state = server.declaration_state});
+      distrusted_servers.push_back(
+          {.identity = {.name = server.identity.name,
+                        .configured_address = server.identity.configured_address,
+                        .source_address = server.identity.source_address,
+                        .address = server.identity.address},
+           .min_delays = server.min_delays,
+           .declaration_state = server.declaration_state});
     }
   }
   return distrusted_servers;

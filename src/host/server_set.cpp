@@ -79,9 +79,13 @@ auto find_old_server(std::vector<ServerState>& old_servers, const ServerSettings
   });
 }
 
+/// A name's declaration covers each of its addresses.
 bool has_same_path(const SavedServer& saved, const ServerState& server) {
-  return !server.address.empty() && saved.identity.address == server.address &&
-         saved.identity.source_address == server.settings.source_address;
+  const ServerIdentity& identity = saved.identity;
+  return identity.source_address == server.settings.source_address &&
+         ((!server.address.empty() && identity.address == server.address) ||
+          (!server.settings.address.empty() &&
+           identity.configured_address == server.settings.address));
 }
 
 /// Returns whether both declare the same delays, under one name or for one path.
@@ -281,7 +285,7 @@ std::vector<SavedServer> ServerSet::list_former_distrust() const {
   for (SavedServer& saved : select_distrusted_servers(saved_servers_)) {
     // Another machine may get the name.
     saved.identity.name.clear();
-    if (!saved.identity.address.empty() && former_servers.size() < kMaxServerCount &&
+    if (former_servers.size() < kMaxServerCount &&
         std::ranges::none_of(servers_, std::bind_front(has_same_path, std::cref(saved))) &&
         std::ranges::count(former_servers, saved) == 0) {
       former_servers.push_back(std::move(saved));

@@ -13,6 +13,7 @@
 #include <climits>
 #include <thread>
 
+#include "platform/missing_mount.h"
 #include "platform/path_lock.h"
 
 namespace curlew {
@@ -180,6 +181,9 @@ Result<> DirectoryLock::take_locks() {
     ::close_range(STDERR_FILENO + 1, UINT_MAX, CLOSE_RANGE_UNSHARE);
   }
   const bool is_runtime = kind_ == Kind::kRuntime;
+  if (!is_runtime) {
+    CURLEW_RETURN_IF_ERROR(check_mounted(directory_));
+  }
   CURLEW_ASSIGN_OR_RETURN(FileDescriptor file,
                           open_protected_directory(directory_, is_runtime ? kRuntimeDirectoryMode
                                                                           : kStateDirectoryMode));

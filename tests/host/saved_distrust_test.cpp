@@ -71,5 +71,20 @@ TEST_F(SavedDistrustTest, OutlastsTheRemovalOfItsServers) {
   }
 }
 
+TEST_F(SavedDistrustTest, OutlastsTheRemovalOfANameThatReturnsAtAnotherAddress) {
+  refute_declarations();
+  list_servers("198.51.100", {});
+  host->reconfigure(settings, read_counter());
+  run_for(20s);
+  reboot_and_synchronize();
+  list_servers("192.0.2", {380us, 380us});
+  for (ServerSettings& server : settings.servers) {
+    server.lookup = {{server.address + "4"}};
+  }
+  host->reconfigure(settings, read_counter());
+  run_for(4min);
+  EXPECT_TRUE(is_alarm_active(AlarmKind::kDeclarationDisproved));
+}
+
 }  // namespace
 }  // namespace curlew

@@ -197,7 +197,7 @@ def test_daemon_saves_into_a_replaced_directory(host: Container) -> None:
         "install -d -o curlew -m 750 /var/lib/restored; "
         f"mv {STATE_DIRECTORY} /var/lib/moved; mv /var/lib/restored {STATE_DIRECTORY}"
     )
-    expect_save(host)
+    wait_for_save(host)
 
 
 def test_daemon_saves_after_the_remount_of_a_bind_mount(host: Container) -> None:

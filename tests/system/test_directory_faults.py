@@ -69,6 +69,27 @@ def test_calibration_on_a_disk_that_returns_is_loaded_and_not_replaced(host: Hos
         host.wait_for_status(process_id=daemon.pid, loaded_calibration=saved, state="serving")
 
 
+@requires_mount_namespace
+def test_state_disk_in_fstab_is_awaited_before_the_first_answer(host: Host, tmp_path: Path) -> None:
+    saved = save_calibration(host)
+    shutil.rmtree(host.runtime_directory)
+    disk_directory = host.state_directory.rename(tmp_path / "disk")
+    host.state_directory.mkdir(mode=0o700)
+    (tmp_path / "fstab").write_text(f"{disk_directory} {host.state_directory} none bind,nofail\n")
+    if not Path("/etc/fstab").exists():
+        pytest.skip("there is no /etc/fstab to mount on")
+    command = build_command("curlewd", "--config", host.config_path)
+    mounts = {tmp_path / "fstab": Path("/etc/fstab")}
+    with start_program(*wrap_in_mounts(mounts, command)) as daemon:
+        host.wait_for_status(process_id=daemon.pid)
+        wait_until(lambda: "is not mounted" in host.get_alarms().get("save_failed", ""), "a save")
+        assert host.query_json("status")["state"] == "never_synchronized"
+        assert not (host.state_directory / "calibration").exists()
+        mount = ("mount", "--bind", disk_directory, host.state_directory)
+        run_program("/usr/bin/nsenter", "--mount", "-t", daemon.pid, *mount).check_returncode()
+        host.wait_for_status(loaded_calibration=saved, state="serving")
+
+
 def test_calibration_in_a_late_state_directory_is_loaded_and_not_replaced(host: Host) -> None:
     saved = save_calibration(host)
     disk_directory = host.state_directory.rename(host.state_directory.with_name("disk"))

@@ -237,3 +237,20 @@ def test_reload_commands_of_the_unit_report_a_bad_file_in_the_status(host: Host)
         environment = {"MAINPID": str(daemon.pid), "PATH": f"{PROGRAM_DIRECTORY}:/bin"}
         assert run_program("/bin/sh", "-ec", script, env=environment).returncode == 2
         wait_until(lambda: host.query_json("status")["reload_error"], "the reload error")
+
+
+def test_reader_survives_a_truncated_page(host: Host) -> None:
+    with host.start_daemon():
+        host.wait_for_sync()
+    script = (
+        f"import os, sys; sys.path.insert(0, {str(SOURCE_DIRECTORY / 'python')!r}); import curlew; "
+        "import signal; signal.signal(signal.SIGBUS, signal.SIG_DFL); "
+        "clock = curlew.Clock('.'); os.truncate('clock', 0); assert clock.now() is None"
+    )
+    exit_code = run_program(sys.executable, "-Bc", script, cwd=host.runtime_directory).returncode
+    expect_open_bug(
+        exit_code,
+        is_correct=exit_code == 0,
+        has_symptom=exit_code == -signal.SIGBUS,
+        journal_file="journal/bug-truncated-page-kills-readers.md",
+    )
