@@ -1,12 +1,14 @@
 #include "client/owned_descriptor.h"
 
 #include <fcntl.h>
+#include <sched.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <array>
 #include <atomic>
 #include <cerrno>
+#include <chrono>
 #include <csignal>
 #include <new>
 
@@ -19,29 +21,79 @@ constexpr int kStandardStreamCount = 3;
 constexpr std::size_t kTagCount = NSIG - 1;
 
 /// Occupies the numbers of closed standard streams, so that another thread's output cannot reach a
-/// file that is being opened. Reads and writes of an O_PATH descriptor still give EBADF.
+/// file that is being opened. Reads and writes of an O_PATH descriptor still give EBADF. All
+/// threads share the descriptors, and the last one to finish closes them.
 class StandardStreamReservation {
  public:
-  StandardStreamReservation() {
+  StandardStreamReservation() : is_registered_(register_user()) {
     for (int number = 0; number < kStandardStreamCount; ++number) {
-      numbers_[number] = ::fcntl(number, F_GETFD) < 0 ? ::open("/", O_PATH | O_CLOEXEC) : -1;
+      const int reserved = ::fcntl(number, F_GETFD) < 0 ? ::open("/", O_PATH | O_CLOEXEC) : -1;
+      if (reserved >= kStandardStreamCount) {
+        ::close(reserved);
+      } else if (reserved >= 0) {
+        reserved_mask |= 1U << reserved;
+      }
     }
   }
   StandardStreamReservation(const StandardStreamReservation&) = delete;
   StandardStreamReservation& operator=(const StandardStreamReservation&) = delete;
   ~StandardStreamReservation() {
+    if (!is_registered_) {
+      return;
+    }
+    Users users = shared_users;
+    Users next{};
+    do {
+      next = {users.process_id,
+              users.count == 1 && reserved_mask != 0 ? kClosing : users.count - 1};
+    } while (!shared_users.compare_exchange_weak(users, next));
+    if (next.count == kClosing) {
+      close_descriptors();
+      shared_users = Users{users.process_id, 0};
+    }
+  }
+
+ private:
+  /// The child of a fork() has none of its parent's users.
+  struct alignas(8) Users {
+    pid_t process_id;
+    int count;
+  };
+  static constexpr int kClosing = -1;
+
+  /// Fails after a timeout, because a signal handler may have interrupted the closing thread.
+  static bool register_user() {
+    const pid_t process_id = ::getpid();
+    const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds{1};
+    for (Users users = shared_users;; users = shared_users) {
+      const int count = users.process_id == process_id ? users.count : 0;
+      if (count != kClosing) {
+        if (shared_users.compare_exchange_strong(users, {process_id, count + 1})) {
+          return true;
+        }
+      } else if (std::chrono::steady_clock::now() > deadline) {
+        return false;
+      } else {
+        ::sched_yield();
+      }
+    }
+  }
+
+  static void close_descriptors() {
     const int error_number = errno;
-    for (const int number : numbers_) {
+    const unsigned mask = reserved_mask.exchange(0);
+    for (int number = 0; number < kStandardStreamCount; ++number) {
       // The application may have redirected the stream meanwhile.
-      if (number >= 0 && ::fcntl(number, F_GETFL) == O_PATH) {
+      if ((mask >> number & 1) != 0 && ::fcntl(number, F_GETFL) == O_PATH) {
         ::close(number);
       }
     }
     errno = error_number;
   }
 
- private:
-  std::array<int, kStandardStreamCount> numbers_{};
+  static inline constinit std::atomic<Users> shared_users{};
+  static inline constinit std::atomic<unsigned> reserved_mask = 0;
+  bool is_registered_;
 };
 
 }  // namespace

@@ -78,6 +78,10 @@ void JumpGuard::save_state(Calibration& calibration, CounterTime now) {
       ceiling_,
       anchor_ ? advance_time(anchor_->time, now - anchor_->counter + kCeilingLead) : UnixTime{});
   calibration.anchor = saved_anchor_ = anchor_;
+  // A restart can read this anchor from the page cache, even if the save fails.
+  if (!durable_anchor_) {
+    durable_anchor_ = anchor_;
+  }
   calibration.ceiling = saved_ceiling_;
   calibration.inherited_ceiling = unextended_ceiling_.value_or(inherited_ceiling_);
   calibration.has_accurate_system_clock = has_accurate_system_clock_;
@@ -111,7 +115,8 @@ void JumpGuard::require_saved_anchor(const TimeAnchor& answer) {
   const auto is_covered = [&](const std::optional<TimeAnchor>& anchor) {
     return !anchor || answer.time <= find_lost_page_time(*anchor, answer.counter);
   };
-  if (!settings_.requires_durable_ceiling || is_covered(durable_anchor_)) {
+  if (!settings_.requires_durable_ceiling ||
+      (is_covered(durable_anchor_) && is_covered(saved_anchor_))) {
     return;
   }
   durable_ceiling_ = std::min(durable_ceiling_, answer.time);

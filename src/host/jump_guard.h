@@ -142,7 +142,7 @@ class JumpGuard {
   Rate max_counter_error_ = kMinCounterError;
   /// The last answer on this counter.
   std::optional<TimeAnchor> anchor_;
-  /// Of the last save that started, and of the last durable one.
+  /// Of the last save that started, and of the oldest one with an anchor that a restart may read.
   std::optional<TimeAnchor> saved_anchor_;
   std::optional<TimeAnchor> durable_anchor_;
   /// Whether the counter has had a discontinuity since that answer.

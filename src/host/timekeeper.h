@@ -203,6 +203,8 @@ class Timekeeper {
   void update_page();
   void handle_missing_estimate();
   void publish_estimate(const Estimate& estimate);
+  [[nodiscard]] bool is_update_redundant(const Estimate& estimate) const;
+  void pace_updates(CounterTime fresh_until);
   void discard_bound();
   /// Keeps a later process from restoring the bound of any save so far.
   void invalidate_saved_bound() { epochs_.bound = now_ticks_; }

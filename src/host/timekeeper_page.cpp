@@ -109,19 +109,32 @@ void Timekeeper::end_inherited_segment_at_ceiling() {
   }
 }
 
+/// Without answers, a narrower interval can wait for the next regular update.
+bool Timekeeper::is_update_redundant(const Estimate& estimate) const {
+  return (now_ >= acquisition_end_ || !publication_budget_.has_token(now_)) &&
+         !has_inherited_segment_ && !withdrawal_deadline_ && !can_answer_after(estimate, {}) &&
+         published_estimate_ && !can_answer_after(*published_estimate_, {}) && !has_answer() &&
+         now_ < scale_.to_counter_time(publisher_.get_segment().start_counter) + kUpdateInterval &&
+         includes_limits(publisher_.predict_wide_time(now_ticks_),
+                         leap_tracker_.to_utc(estimate.proved_bound.earliest),
+                         leap_tracker_.to_utc(estimate.proved_bound.latest));
+}
+
+/// Call after each publication of an estimate.
+void Timekeeper::pace_updates(CounterTime fresh_until) {
+  // The wait must cost neither an answer nor its freshness.
+  const Duration wait = publication_budget_.record_publication(now_);
+  if (wait > Duration::zero() && publisher_.predict_reading(now_ticks_, 2 * wait).has_time()) {
+    const Duration fresh_duration = std::max(fresh_until, now_) - now_;
+    pacing_end_ = now_ + std::min(wait, fresh_duration * 2 / 3);
+  }
+}
+
 void Timekeeper::publish_estimate(const Estimate& estimate) {
   if (!published_estimate_) {
     acquisition_end_ = now_ + kAcquisitionDuration;
   }
-  // Without answers, a narrower interval can wait for the next regular update.
-  const bool is_redundant =
-      (now_ >= acquisition_end_ || !publication_budget_.has_token(now_)) &&
-      !has_inherited_segment_ && !withdrawal_deadline_ && !can_answer_after(estimate, {}) &&
-      published_estimate_ && !can_answer_after(*published_estimate_, {}) && !has_answer() &&
-      now_ < scale_.to_counter_time(publisher_.get_segment().start_counter) + kUpdateInterval &&
-      includes_limits(publisher_.predict_wide_time(now_ticks_),
-                      leap_tracker_.to_utc(estimate.proved_bound.earliest),
-                      leap_tracker_.to_utc(estimate.proved_bound.latest));
+  const bool is_redundant = is_update_redundant(estimate);
   published_estimate_ = estimate;
   has_inherited_segment_ = false;
   withdrawal_deadline_.reset();
@@ -133,12 +146,7 @@ void Timekeeper::publish_estimate(const Estimate& estimate) {
     publisher_.publish_estimate(estimate, leap_tracker_.get_state(),
                                 jump_guard_.get_answer_ceiling(), now_ticks_,
                                 find_relay_state(estimate));
-    // The wait must cost neither an answer nor its freshness.
-    const Duration wait = publication_budget_.record_publication(now_);
-    if (wait > Duration::zero() && publisher_.predict_reading(now_ticks_, 2 * wait).has_time()) {
-      const Duration fresh_duration = std::max(estimate.bound.fresh_until, now_) - now_;
-      pacing_end_ = now_ + std::min(wait, fresh_duration * 2 / 3);
-    }
+    pace_updates(estimate.bound.fresh_until);
   }
   const bool is_awaiting_save =
       is_at_answer_ceiling(estimate.time) && can_answer_after(estimate, {});

@@ -56,6 +56,20 @@ TEST(JumpGuardTest, SaveInProgressDoesNotUndoTheLowerCeilingOfAConsent) {
   EXPECT_TRUE(guard.take_save_request());
 }
 
+TEST(JumpGuardTest, JumpWaitsForASaveIfOnlyAFailedOneHasAnAnchor) {
+  const UnixTime time{1'800'000'000s};
+  JumpGuard guard;
+  guard.raise_ceiling(time);
+  Calibration calibration;
+  guard.save_state(calibration, CounterTime{1s});
+  guard.record_durable_ceiling(calibration.ceiling);
+  guard.record_answer({CounterTime{1s}, time});
+  guard.save_state(calibration, CounterTime{2s});
+  const TimeAnchor jump{CounterTime{3s}, time + 4s};
+  guard.require_saved_anchor(jump);
+  EXPECT_EQ(guard.get_answer_ceiling(), jump.time);
+}
+
 TEST(JumpGuardTest, AllowanceSavedByRelease040IsNotTakenForServedTime) {
   constexpr UnixTime kServedTime{1'800'000'000s};
   constexpr CounterTime kNow{100s};
