@@ -18,8 +18,6 @@ class PublicationBudget {
     return std::max(next_token_ - now, Duration::zero());
   }
 
-  [[nodiscard]] bool has_token(CounterTime now) const { return now >= next_token_; }
-
  private:
   static constexpr Duration kSpacing = std::chrono::milliseconds{200};
   static constexpr int kBurstSize = 10;

@@ -226,9 +226,17 @@ void ServerSet::set_identities(std::span<const ServerIdentity> identities) {
   }
   // The servers may confirm a restored suspect declaration, and a later call must not undo that.
   for (SavedServer& saved : saved_servers_) {
-    if (saved.declaration_state == DeclarationState::kSuspect &&
-        std::ranges::any_of(servers_, std::bind_front(has_same_declaration, std::cref(saved)))) {
-      saved.declaration_state = DeclarationState::kTrusted;
+    for (const ServerState& server : servers_) {
+      if (saved.declaration_state != DeclarationState::kSuspect ||
+          !has_same_declaration(saved, server)) {
+        continue;
+      }
+      // An entry that has only the name does not carry the state of the former path.
+      if (has_same_path(saved, server)) {
+        saved.declaration_state = DeclarationState::kTrusted;
+      } else {
+        saved.identity.name.clear();
+      }
     }
   }
 }

@@ -204,7 +204,7 @@ class Timekeeper {
   void handle_missing_estimate();
   void publish_estimate(const Estimate& estimate);
   [[nodiscard]] bool is_update_redundant(const Estimate& estimate) const;
-  void pace_updates(CounterTime fresh_until);
+  void pace_updates(const Bound& bound);
   void discard_bound();
   /// Keeps a later process from restoring the bound of any save so far.
   void invalidate_saved_bound() { epochs_.bound = now_ticks_; }

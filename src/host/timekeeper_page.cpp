@@ -111,23 +111,29 @@ void Timekeeper::end_inherited_segment_at_ceiling() {
 
 /// Without answers, a narrower interval can wait for the next regular update.
 bool Timekeeper::is_update_redundant(const Estimate& estimate) const {
-  return (now_ >= acquisition_end_ || !publication_budget_.has_token(now_)) &&
-         !has_inherited_segment_ && !withdrawal_deadline_ && !can_answer_after(estimate, {}) &&
-         published_estimate_ && !can_answer_after(*published_estimate_, {}) && !has_answer() &&
+  return now_ >= acquisition_end_ && !has_inherited_segment_ && !withdrawal_deadline_ &&
+         !can_answer_after(estimate, {}) && published_estimate_ &&
+         !can_answer_after(*published_estimate_, {}) && !has_answer() &&
          now_ < scale_.to_counter_time(publisher_.get_segment().start_counter) + kUpdateInterval &&
          includes_limits(publisher_.predict_wide_time(now_ticks_),
                          leap_tracker_.to_utc(estimate.proved_bound.earliest),
                          leap_tracker_.to_utc(estimate.proved_bound.latest));
 }
 
-/// Call after each publication of an estimate.
-void Timekeeper::pace_updates(CounterTime fresh_until) {
-  // The wait must cost neither an answer nor its freshness.
+/// Call after each publication of an estimate. The wait must cost neither an answer nor its
+/// freshness. Liars' replies can use up the budget, so it must hardly widen the bound either.
+void Timekeeper::pace_updates(const Bound& bound) {
+  constexpr double kMaxWidening = 0.03;
   const Duration wait = publication_budget_.record_publication(now_);
-  if (wait > Duration::zero() && publisher_.predict_reading(now_ticks_, 2 * wait).has_time()) {
-    const Duration fresh_duration = std::max(fresh_until, now_) - now_;
-    pacing_end_ = now_ + std::min(wait, fresh_duration * 2 / 3);
+  if (wait == Duration::zero() || now_ < acquisition_end_ ||
+      !publisher_.predict_reading(now_ticks_, 2 * wait).has_time()) {
+    return;
   }
+  const double max_wait_s = kMaxWidening * to_nanoseconds(bound.latest - bound.earliest) /
+                            std::max(bound.max_rate.ppb - bound.min_rate.ppb, 1.0);
+  const Duration fresh_duration = std::max(bound.fresh_until, now_) - now_;
+  pacing_end_ =
+      now_ + std::min({wait, fresh_duration * 2 / 3, round_to_duration(1e9 * max_wait_s)});
 }
 
 void Timekeeper::publish_estimate(const Estimate& estimate) {
@@ -146,7 +152,7 @@ void Timekeeper::publish_estimate(const Estimate& estimate) {
     publisher_.publish_estimate(estimate, leap_tracker_.get_state(),
                                 jump_guard_.get_answer_ceiling(), now_ticks_,
                                 find_relay_state(estimate));
-    pace_updates(estimate.bound.fresh_until);
+    pace_updates(estimate.bound);
   }
   const bool is_awaiting_save =
       is_at_answer_ceiling(estimate.time) && can_answer_after(estimate, {});

@@ -65,14 +65,14 @@ TEST_F(PageUpdateTest, BoundAtItsLimitIsNotPublishedAfterEachExchange) {
                   "journal/bug-history-grows-near-bound-limit.md");
 }
 
-TEST_F(PageUpdateTest, RingReachesBackTenSecondsFromTheStart) {
+TEST_F(PageUpdateTest, RingReachesBackTenSecondsAfterTheAcquisition) {
   for (const auto& [poll_interval, delay] :
        {std::pair<Duration, Duration>{1s, 100us}, {125ms, 100us}, {100ms, 40us}, {125ms, 3ms}}) {
     reboot_machine(1min);
     settings.poll_interval = poll_interval;
     set_one_way_delay(delay);
     start_host();
-    run_for(10s);
+    run_for(31s);
     for (int index = 0; index < 300; ++index) {
       run_for(100ms);
       ASSERT_NE(convert_past_counter(*page, read_counter() - Duration{10s}.count()).status,

@@ -86,5 +86,22 @@ TEST_F(SavedDistrustTest, OutlastsTheRemovalOfANameThatReturnsAtAnotherAddress) 
   EXPECT_TRUE(is_alarm_active(AlarmKind::kDeclarationDisproved));
 }
 
+TEST_F(SavedDistrustTest, OutlastsTheReuseOfItsNames) {
+  refute_declarations();
+  const std::vector<ServerSettings> original_servers = settings.servers;
+  for (const MinDelays& min_delays : {MinDelays{380us, 380us}, MinDelays{}}) {
+    list_servers("198.51.100", min_delays);
+    for (std::size_t index = 0; index < settings.servers.size(); ++index) {
+      settings.servers[index].name = original_servers[index].name;
+    }
+    host->reconfigure(settings, read_counter());
+    run_for(20s);
+  }
+  settings.servers = original_servers;
+  host->reconfigure(settings, read_counter());
+  run_for(4min);
+  EXPECT_TRUE(is_alarm_active(AlarmKind::kDeclarationDisproved));
+}
+
 }  // namespace
 }  // namespace curlew

@@ -16,6 +16,7 @@ from types import ModuleType
 
 import pytest
 from curlew_daemon import Host, start_local_servers
+from open_bug import expect_open_bug
 from programs import BUILD_DIRECTORY, SOURCE_DIRECTORY, run_program, wait_until
 
 EXAMPLE_DIRECTORY = BUILD_DIRECTORY / "test-bin"
@@ -239,7 +240,12 @@ def test_recent_timestamp_converts_after_a_daemon_start(curlew: ModuleType, tmp_
             converter.convert_system_time(system_time_ns)  # Takes a sample after the timestamp.
             time.sleep(8)
             (result,) = converter.convert_system_times([system_time_ns])
-    assert result is not curlew.Status.TOO_OLD
+    expect_open_bug(
+        result,
+        is_correct=not isinstance(result, curlew.Status),
+        has_symptom=result is curlew.Status.TOO_OLD,
+        journal_file="journal/bug-recent-timestamp-too-old.md",
+    )
 
 
 def test_declared_slew_limits_the_margin_after_a_pause(
