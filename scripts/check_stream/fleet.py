@@ -233,7 +233,8 @@ class Fleet(contextlib.ExitStack):
             context = start_nginx(self.directory / name, block, address)
         else:
             log = stack.enter_context((self.directory / f"logs/{name}.log").open("a"))
-            command = build_command(*self.build_arguments(node, role))
+            program, *arguments = self.build_arguments(node, role)
+            command = build_command(str(program), *arguments)
             if node in HOST_RATES and node in self.disks:
                 command = self.disks[node].wrap_command(command)
             context = start_program(*command, stdin=subprocess.PIPE, stderr=log)

@@ -59,7 +59,8 @@ def list_planted_records(record: Record) -> Iterator[tuple[str, Record]]:
     smaller = build_revision(events[1:], replaces_earlier=True)
     yield "inclusion", replace_slice(build_revision(events), smaller, whole)
     yield "durable", add_manifest(lambda _: None)
-    key, (*_, stored) = next(iter(record.manifests.items()))
+    key = next(iter(record.manifests))
+    stored = record.manifests[key][-1]
     assert stored
     copies = [stored, stored._replace(progress={})]
     yield "durable", dataclasses.replace(record, removals=[(key, stored, copies)])

@@ -204,8 +204,8 @@ def check_manifests(record: Record) -> Violations:
                 yield "stored_inclusion", f"{key}: {later} replaced {earlier}"
             if earlier.data_id == later.data_id and earlier[:4] != later[:4]:
                 yield "immutable", f"{key}: the data {later.data_id:016x} has changed"
-    for key, removed, copies in record.removals:
-        if sum(copy.includes_progress(removed) for copy in copies) < 2:
+    for key, removed, others in record.removals:
+        if sum(copy.includes_progress(removed) for copy in others) < 2:
             yield "durable", f"{key}: a manifest has disappeared without two other copies"
     # A replaced disk has the name of its predecessor and an apostrophe.
     disk_names = {name for name, _ in record.manifests}

@@ -47,7 +47,7 @@ Result<SettingsTracker> SettingsTracker::start_run(const MergerStart& start,
                                : std::min(settings.first_slice, stored->first_slice);
     settings.table.join_table(stored->table);
     settings.unconfirmed_end_slice = std::min(stored->unconfirmed_end_slice, start.current_slice);
-    settings.is_refilling = stored->is_refilling;
+    settings.is_refilling = stored->is_refilling || start.is_restored;
     previous_lines = stored->sources;
   } else {
     settings.unconfirmed_end_slice = start.current_slice;

@@ -18,6 +18,7 @@ struct MergerStart {
   StreamSettings options;
   std::optional<StreamSettings> stored;
   std::int64_t current_slice = 0;
+  bool is_restored = false;  ///< The directory is a copy, so it may lack slices that it once had.
 };
 
 /// Keeps a merger's settings current, without I/O. Not thread-safe.

@@ -7,6 +7,7 @@
 
 #include "common/duration_text.h"
 #include "common/text.h"
+#include "merger/checkpoint_store.h"
 
 namespace curlew {
 namespace {
@@ -78,7 +79,7 @@ std::optional<std::size_t> find_overriding_peer(const MergerOptions& options,
   const auto peer = std::ranges::find_if(statuses, [&own](const MergerSet::Status& status) {
     return status && !status->is_refilling && status->grid != own.grid;
   });
-  return !options.slice_length && own.is_refilling && peer != statuses.end()
+  return !options.slice_length && own.unconfirmed_end_slice != 0 && peer != statuses.end()
              ? std::optional<std::size_t>(peer - statuses.begin())
              : std::nullopt;
 }
@@ -123,6 +124,7 @@ Result<FoundStream> find_stream(const MergerOptions& options, const SliceStore& 
         std::min(settings.first_slice, settings.grid.get_slice_index(*options.from_ns));
   }
   found.has_first_slice = settings.first_slice != kStreamLimit;
+  found.start.is_restored = has_foreign_checkpoint(store.get_directory());
   found.start.current_slice = settings.grid.get_slice_index(now_ns);
   for (std::size_t index = 0; index < statuses.size(); ++index) {
     if (statuses[index] || !peers.has_run(index)) {

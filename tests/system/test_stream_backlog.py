@@ -54,6 +54,7 @@ def test_slice_far_above_the_memory_limit_is_merged_within_it(tmp_path: Path) ->
             stdin=reader.stdout,
         )
         assert (check.returncode, reader.wait()) == (0, 0), check.stderr
+    # The workload's exact count for this second. The check has compared every event with it.
     assert json.loads(check.stdout)["event_count"] == 77_041_215
     shutil.rmtree(tmp_path)
 

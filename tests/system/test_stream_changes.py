@@ -52,13 +52,19 @@ class DirectoryStream(contextlib.ExitStack):
             options = ["--runtime-dir", self.runtime_directory]
             self.start_command(host, *options, "publish", host, "--since=2020-01-01")
 
-    def start_merger(self, index: int, sources: str = "a a\nb b\n", *arguments: object) -> None:
+    def start_merger(
+        self,
+        index: int,
+        sources: str = "a a\nb b\n",
+        *arguments: object,
+        takeover_timeout: str = "1h",
+    ) -> None:
         (self.directory / f"sources{index}").write_text(sources)
         position = self.merger_options.index(f"--merger=merger{index}")
         self.start_command(
             *(f"merger{index}", "stream", f"--sources=sources{index}", "--threads=2"),
             *(f"--output-dir=merger{index}", f"--index={position}", "--from", self.start_ns),
-            *(*self.merger_options, "--takeover-timeout=1h", *arguments),
+            *(*self.merger_options, f"--takeover-timeout={takeover_timeout}", *arguments),
         )
 
     def start_mergers(self, sources: str = "a a\nb b\n", *arguments: object) -> None:

@@ -117,3 +117,26 @@ def test_reader_without_a_quorum_fails_at_its_end(stream: DirectoryStream) -> No
     result = stream.run_follow("--from", stream.start_ns, "--merger=removed")
     assert (result.returncode, result.stdout.count("feed.stamps")) == (1, 100)
     assert "may lack late events" in result.stderr
+
+
+def test_merger_from_a_backup_gives_no_quorum(stream: DirectoryStream) -> None:
+    path = merge_one_file(stream)
+    follow = ("follow", "--merger=merger1", "--merger=absent", "--to", stream.start_ns + 1)
+    wait_until(lambda: stream.run_command(*follow).returncode == 0, "the end of the refill")
+    for name in ("merger0", "merger1"):
+        stream.kill_process(name)
+    path.unlink()
+    stream.kill_process("a")
+    shutil.rmtree(stream.directory / "a/curlew-index")
+    stream.start_command("a", "--runtime-dir", stream.runtime_directory, "publish", "a")
+    directory = stream.directory / "merger1"
+    backup = directory.rename(stream.directory / "backup")
+    shutil.copytree(backup, directory, ignore=shutil.ignore_patterns("*.manifest", "*.slice"))
+    status_path = stream.directory / "merger0/status"
+    status = status_path.read_bytes()
+    status_path.write_bytes(b"unreadable")
+    stream.start_merger(1, takeover_timeout="1s")
+    wait_until(lambda: list_slice_files(stream, "merger1", "manifest"), "the recomputed slice")
+    with start_waiting_reader(stream, "--accept-gaps") as reader:
+        status_path.write_bytes(status)
+        assert count_rows(reader) == 100
