@@ -5,6 +5,7 @@ from pathlib import Path
 
 import pytest
 from history_files import EPOCH_NS, SECOND_NS, Block, write_history
+from open_bug import expect_open_bug
 from programs import run_program
 
 STEP_NS = 20_000_000
@@ -78,3 +79,21 @@ def test_step_across_a_counter_change_counts_although_the_system_clock_follows_i
         Block(40, 200, counter_name="monotonic_raw"),
     )
     assert get_contradicted_ns(tmp_path) == 10 * SECOND_NS
+
+
+@pytest.mark.parametrize(
+    "monotonic_offset_ns", [-STEP_NS, 50 * SECOND_NS], ids=["suspend", "namespace"]
+)
+def test_suspend_or_namespace_across_a_counter_change_is_no_step(
+    tmp_path: Path, monotonic_offset_ns: int
+) -> None:
+    later_block = Block(
+        35, 99, counter_name="monotonic_raw", monotonic_offset_ns=monotonic_offset_ns
+    )
+    contradicted_ns = get_contradicted_ns(write_history(tmp_path, Block(0, 30), later_block))
+    expect_open_bug(
+        contradicted_ns,
+        is_correct=contradicted_ns == 0,
+        has_symptom=contradicted_ns == 10 * SECOND_NS,
+        journal_file="journal/bug-audit-misses-step-at-counter-change.md",
+    )
