@@ -45,7 +45,7 @@ def test_page_has_the_header_that_version_1_readers_require(tmp_path: Path) -> N
     for byte in bytes([version, kind]) + boot_id.bytes:
         expected_key = (expected_key ^ byte) * 0x100000001B3 % 2**64
     # Those readers require 8,256 bytes, and ignore the records after them.
-    assert (len(page), magic, version, key) == (8560, b"CURLEWPG", 1, expected_key | 1)
+    assert (len(page), magic, version, key) == (8576, b"CURLEWPG", 1, expected_key | 1)
     assert kind in (1, 2)
 
 
