@@ -5,3 +5,6 @@
 - **Cause.** The revoked decision steps the continuous scale by 1 s, and the shift monitors took that for a step of every server.
 - **Fix.** The estimator is told of the step, as at an undecided month end.
 - **Test.** `LeapSecondTest.CorrectionOfAllExchangesAfterALeapSecondGivesANewBoundAtOnce`.
+
+A second model tester found a false `contradiction` after a correction 2 to 3 s after a leap second. The bound survived the revoked decision until the next update, and earlier replies were 1 s from it.
+They are now dropped (`CorrectionJustAfterALeapSecondIsNoContradiction`).

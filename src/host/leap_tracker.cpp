@@ -180,6 +180,10 @@ void LeapTracker::revoke_decision(const std::optional<Estimate>& estimate,
         (quorum_agreement != CounterTime{} && now - quorum_agreement < elapsed - kMaxLeapDuration);
     if (elapsed < kMaxLeapDuration || (elapsed < kLiarWindow && !is_confirmed)) {
       state_ = {.offset = state_.offset, .leap_time = month_end};
+      // Until update_state() has ended the bound, a reply would be 1 s from its time scale.
+      if (previous_direction != 0 && has_expired(estimate->bound)) {
+        min_counter_send_ = now + kMaxLeapDuration;
+      }
     }
   }
   needs_save_ = needs_save_ || state_.direction != previous_direction;

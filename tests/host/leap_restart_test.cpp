@@ -167,6 +167,17 @@ TEST_F(LeapSecondTest, CorrectionOfAllExchangesAfterALeapSecondGivesANewBoundAtO
   EXPECT_TRUE(read_clock().has_time());
 }
 
+TEST_F(LeapSecondTest, CorrectionJustAfterALeapSecondIsNoContradiction) {
+  settings.tolerated_liars = 0;
+  start_before_midnight(1);
+  run_for(kMidnight + 2400ms - true_time);
+  settings.servers[5].name = "new";
+  host->reconfigure(settings, read_counter());
+  run_for(5s);
+  EXPECT_FALSE(was_alarm_raised(AlarmKind::kContradiction));
+  EXPECT_TRUE(read_clock().has_time());
+}
+
 TEST_F(LeapSecondTest, CorrectionRevokesADecisionThatOnlyItsAnnouncersHaveConfirmed) {
   settings.tolerated_liars = 1;
   servers[0].modify_reading = servers[1].modify_reading = announce_insertion;
