@@ -15,6 +15,16 @@ bool has_repairable_loss(const StampIndex& index, std::uint64_t writer_id) {
   });
 }
 
+/// If only some files of a forgotten writer return, the others are a gap up to kLossMarginNs after
+/// its events. The watermark must have passed that time.
+bool can_forget_writer(const IndexUpdate& update, std::uint64_t writer_id,
+                       const WriterPosition& position) {
+  return !has_repairable_loss(update.index, writer_id) &&
+         (position.max_time_ns == stamp_format::kNoTimeNs ||
+          update.index.watermark_ns > add_time_offset(position.max_time_ns, kLossMarginNs) ||
+          position.max_time_ns > update.max_watermark_ns);
+}
+
 }  // namespace
 
 FollowerSet::FollowerSet(IndexCheckpoint checkpoint)
@@ -66,7 +76,7 @@ std::int64_t FollowerSet::follow_writers(IndexUpdate& update) {
       if (!follower.has_ended_for_good()) {
         polled_writers_.insert(writer_id);
       }
-    } else if (!has_repairable_loss(update.index, writer_id)) {
+    } else if (can_forget_writer(update, writer_id, follower.get_position())) {
       writers_without_files_.push_back(writer_id);
     }
     record_position(writer_id, follower.get_position());

@@ -443,6 +443,36 @@ TEST_F(LossTest, NewIndexIsPublishedBeforeItsFilesAreSynced) {
   EXPECT_LT(sync_count, kFileCount + 30);
 }
 
+TEST_F(LossTest, FilesThatLeaveAndReturnAheadOfTheWatermarkAreNoGap) {
+  write_series(3);
+  publish(get_time_ns(1));
+  for (const int number : {0, 1, 2}) {
+    rename(get_file_path(number), archive_.get_path() / std::to_string(number));
+  }
+  publish(get_time_ns(1));
+  rename(archive_.get_path() / "2", get_file_path(2));
+  EXPECT_THAT(find_incomplete_seconds(), IsEmpty());
+}
+
+TEST_F(LossTest, FileThatReturnsAloneIsAGapBehindTheWatermark) {
+  {
+    ManualWriter writer(get_path("feed.stamps"), 1 << 16);
+    writer.record_progress(get_time_ns(3));
+    writer.write_events({{0, get_time_ns(1.5)}});  // The gap reaches back by this lateness.
+    for (int step = 0; !exists(get_file_path(0)); ++step) {
+      writer.record_progress(get_time_ns(4) + step);
+    }
+    writer.finish_series();
+  }
+  publish(get_time_ns(9));
+  rename(get_file_path(0), archive_.get_path() / "0");
+  remove(get_file_path(1));
+  publish(get_time_ns(9));
+  rename(archive_.get_path() / "0", get_file_path(0));
+  EXPECT_OPEN_BUG(find_incomplete_seconds(), IsEmpty(), ElementsAre(7, 8),
+                  "journal/bug-returning-file-gives-gap.md");
+}
+
 TEST_F(LossTest, WhatAReindexedWriterLacksIsAGapWithoutALoss) {
   {
     ManualWriter writer(get_path("feed.stamps"));
