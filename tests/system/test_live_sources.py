@@ -130,3 +130,5 @@ def test_wrong_unlocked_and_silent_ptp_sources_give_no_wrong_answer(tmp_path: Pa
     table = run_bench(tmp_path, "results", "export", score["run_id"], "--content=hosts")
     availabilities = [float(row["availability"]) for row in csv.DictReader(table.splitlines())]
     assert availabilities[1:] == [1] * (HOST_COUNT - 1)
+    # It answers for the 10 s before its reboot, and then waits 25 s for its saved ceiling.
+    assert availabilities[0] > 0.34
