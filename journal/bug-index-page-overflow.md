@@ -1,6 +1,6 @@
 # Events out of order made an index that no merger could read
 
-**Status:** Fixed.
+**Status:** The loss is fixed. A large backfill in random order is still slow.
 
 **Found by:** a model tester of the stream at its limits.
 
@@ -16,6 +16,7 @@ A tester of this fix found that wider ranges made a merger wait for a merged fil
 (`WiderRangesOfADeletedFileLeaveNothingToWaitFor`).
 
 **Cost:** None for an index in order. Otherwise a slice retrieves the blocks in between, and a revision may merge that file again. A backfill of 16 million events in random order over 5 minutes makes
-each of its 600 slices read the whole file. On a machine with a load of 125, the mergers added about 13,000 of its events a second, and that run was not continued to its end.
+each of its 600 slices read the whole file. On a machine with a load of 125, the mergers added 13,000 to 20,000 of its events a second, and neither of two runs was continued to its end.
+Its indexing held the host's watermark for 267 s, as it did for 198 s before this fix.
 
 **Test:** `entry_compaction_test.cpp`. The tester's two flushing writers now give all 1,000,008 events.
