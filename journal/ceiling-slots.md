@@ -11,7 +11,7 @@ and a load now has two sources that fail separately. Model testers found seven b
 
 | Part | Mechanism | Bug |
 | --- | --- | --- |
-| Known to be durable | A file of this boot counts only up to the end of a segment on the page, until this daemon's first save. | [Unsynced ceiling](bug-restart-trusts-unsynced-ceiling.md) |
+| Known to be durable | A file of this boot counts only up to the ceiling that the runtime directory records as durable, or the end of a segment on the page, until this daemon's first save. | [Unsynced ceiling](bug-restart-trusts-unsynced-ceiling.md) |
 | | A jump waits for a save, because a start without the page knows only the saved answer. | [Unsaved jump](bug-lost-page-forgets-unsaved-jump.md) |
 | Every restriction | A slot has the whole header and each distrusted declaration. If they do not fit, it is not written, and the answers end. | [Forgotten distrust](bug-slot-forgets-distrust.md) |
 | The newest | A slot has the checksum of the calibration that it follows. Sequence numbers order the records that share it. | [Forgotten consent](bug-slot-forgets-consent.md) |
@@ -28,7 +28,7 @@ and a load now has two sources that fail separately. Model testers found seven b
 
 ## Cost
 
-- A restart without a page, or after a long time without answers, waits for one save, as a boot does. So does the first answer after a forward jump, or after an outage of over about 20 minutes.
+- A restart without its runtime directory waits for one save, as a boot does. So does the first answer after a forward jump, or after an outage of over about 20 minutes.
 - The open file `ceiling` keeps the state disk from being remounted read-only under a running daemon.
 - A lasting read error in `ceiling` stops the answers of a new boot until the file is deleted. The alarm `calibration_rejected` names it.
 - After a reboot on a full disk, the host resumes from the calibration's rate and baseline, although the slot's rate is newer.

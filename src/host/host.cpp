@@ -123,7 +123,9 @@ Host::Host(const HostSettings& settings, const LoadedCalibrations& calibrations,
   ResumePlan plan = make_resume_plan(settings.counter_identity, calibrations, now);
   plan.epochs = distrust_record.epochs.value_or(
       plan.calibration != nullptr ? plan.get_saved_epochs() : StateEpochs{});
+  plan.confirmed_ceiling = distrust_record.ceiling;
   state_ = std::make_unique<State>(settings, plan, page_writer, nonce_source, actions, now);
+  state_->confirmed_ceiling = plan.confirmed_ceiling;
   state_->apply_identities();
 
   Calibration& calibration = state_->calibration;

@@ -13,6 +13,7 @@ void Host::State::record_distrust() {
   record.servers = servers.save_servers(identities.get_servers());
   record.distrusted_servers = servers.list_former_distrust();
   record.epochs = recorded_epochs = timekeeper.get_epochs();
+  record.ceiling = confirmed_ceiling;
   record.leap_state = timekeeper.get_leap_state();
   record.is_contradicted = timekeeper.is_contradicted();
   Bytes bytes;
@@ -94,6 +95,10 @@ void Host::handle_save_result(const SaveResult& save, CounterTicks now) {
   state.alarms.clear_alarm(AlarmKind::kSaveStalled);
   if (save.is_ceiling_durable) {
     state.timekeeper.record_durable_ceiling(state.calibration.ceiling);
+    if (state.settings.guards.requires_durable_ceiling && state.actions.needs_save_contents()) {
+      state.confirmed_ceiling = state.calibration.ceiling;
+      state.record_distrust();
+    }
   }
   if (!save.result) {
     ++state.progress.failed_save_count;

@@ -152,6 +152,8 @@ struct Host::State {
   bool needs_second_save = false;
   /// The latest save. Its buffers are reused.
   Calibration calibration;
+  /// Of the last durable save. The record in the runtime directory passes it to the next process.
+  UnixTime confirmed_ceiling;
   Bytes encoded_calibration;
 };
 

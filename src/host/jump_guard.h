@@ -43,11 +43,11 @@ class JumpGuard {
   }
 
   /// A file of this boot may be only in the page cache, after a failed or interrupted sync. Until
-  /// the next save, its ceiling counts only up to `page_end`, which an earlier daemon has
+  /// the next save, its ceiling counts only up to `known_ceiling`, which an earlier daemon has
   /// permitted.
-  void limit_durable_ceiling(UnixTime page_end) {
+  void limit_durable_ceiling(UnixTime known_ceiling) {
     if (settings_.requires_durable_ceiling) {
-      saved_ceiling_ = durable_ceiling_ = std::min(durable_ceiling_, page_end);
+      saved_ceiling_ = durable_ceiling_ = std::min(durable_ceiling_, known_ceiling);
     }
   }
 

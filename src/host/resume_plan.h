@@ -20,6 +20,8 @@ struct ResumePlan {
   bool is_same_counter_run = false;
   /// Those of the previous process, which may be later than the calibration's.
   StateEpochs epochs;
+  /// The last ceiling that the previous process knew to be durable, or zero.
+  UnixTime confirmed_ceiling;
   /// The frequency that defines the estimator's nominal nanosecond. A measured nominal frequency
   /// varies between starts, so this is the saved one whenever the saved state applies.
   std::uint64_t ticks_per_second = 0;

@@ -50,7 +50,8 @@ void Timekeeper::restore_guards(const HostSettings& settings, const ResumePlan& 
         !publisher_.is_page_new() || publisher_.get_segment().start_time_ns <= 0;
     jump_guard_.restore_state(page_plan, page_time, now_);
     if (plan.is_same_boot) {
-      jump_guard_.limit_durable_ceiling(find_latest_segment_end());
+      jump_guard_.limit_durable_ceiling(
+          std::max(plan.confirmed_ceiling, find_latest_segment_end()));
     }
     if (settings.guards.may_have_moved_page && plan.is_same_boot && publisher_.is_page_new()) {
       jump_guard_.wait_for_moved_page(*plan.calibration);

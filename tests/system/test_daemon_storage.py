@@ -213,8 +213,9 @@ class TracedSaves:
         """Checks what the daemon loads, and returns the names of its saves' system calls."""
         names = ("", "calibration", "calibration.new", "calibration.old", "ceiling")
         paths = [f"--trace-path={self.host.state_directory / name}" for name in names]
-        # Without a page, the daemon saves nothing until its servers reply.
-        (self.host.runtime_directory / "clock").unlink(missing_ok=True)
+        # Without these, the daemon saves nothing until its servers reply, and then at once.
+        for name in ("clock", "distrust"):
+            (self.host.runtime_directory / name).unlink(missing_ok=True)
         self.set_silence(True)
         with self.host.start_daemon() as daemon:
             loaded = self.host.wait_for_status(process_id=daemon.pid)["loaded_calibration"]
