@@ -13,7 +13,7 @@ The file of each bug links to the invariant that closes it.
 | The stream's mergers | [stream-lattice](stream-lattice.md), [stream-membership](stream-membership.md), [stream-source-identity](stream-source-identity.md), [stream-retention](stream-retention.md), [stream-deletion](stream-deletion.md), [stream-readers](stream-readers.md) |
 | The stream's speed | [stream-speed](stream-speed.md), [merge-segments](merge-segments.md), [stream-retrieval](stream-retrieval.md), [stream-layers](stream-layers.md), [stream-progress](stream-progress.md), [stream-peers](stream-peers.md), [publisher-cost](publisher-cost.md) |
 | An overloaded fleet | [utilization-control](utilization-control.md) |
-| Liars | [own-exchange-margins](own-exchange-margins.md), [declaration-votes](declaration-votes.md), [hidden-drift-margin](hidden-drift-margin.md) |
+| Liars | [own-exchange-margins](own-exchange-margins.md), [declaration-votes](declaration-votes.md), [hidden-drift-margin](hidden-drift-margin.md), [accuracy-after-fixes](accuracy-after-fixes.md) |
 | Settings and sources | [settings-record](settings-record.md), [leap-vote](leap-vote.md), [ptp-lock-evidence](ptp-lock-evidence.md), [transmit-timestamp-invariant](transmit-timestamp-invariant.md) |
 | Restarts | [durable-ceiling](durable-ceiling.md), [ceiling-slots](ceiling-slots.md), [page-location](page-location.md), [unit-state-directory](unit-state-directory.md) |
 | The audit and the merge | [audit-positive-evidence](audit-positive-evidence.md), [merge-exit-code](merge-exit-code.md), [measured-clock-steps](measured-clock-steps.md) |

@@ -29,6 +29,6 @@ On 3,000 new traces from seed 900000, 0.6.0 has 262 wrong answers in 16 traces, 
 
 ## What remains
 
-In about 1 of 13,000 directed traces the paths show no ramp, and a few answers miss by up to 8 us. That is 99.7% coverage in such a trace.
+In about 1 of 13,000 directed traces the paths show no ramp, and a few answers miss by up to 8 us. That is 99.7% coverage in such a trace. [Later seeds](accuracy-after-fixes.md#hidden-drift) gave 3 of 9,000, and 99.6%.
 Only a margin that also applies to steady paths removes them, and that costs a fifth to a third of the declared 50 us bounds.
 `test_hidden_drift_without_a_ramp_moves_a_carried_end_by_10_us_for_5_s` in `tests/system/test_search_bound.py` has one, and `test_step_during_hidden_drift_moves_no_carried_end` the three that are fixed.
