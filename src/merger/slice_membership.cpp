@@ -45,6 +45,12 @@ bool can_read_source(const SourceRecord& record, const StreamSource* line,
                                              source != nullptr ? source->previous_end_ns : 0);
 }
 
+/// Returns whether the slice's host is retired, or has been replaced under its name.
+bool is_host_removed(const SourceRecord& record, const StreamSource* line,
+                     const MergedSource& source, const StreamInterval& slice) {
+  return record.is_retired || (line != nullptr && !can_read_source(record, line, &source, slice));
+}
+
 /// Returns what the table says about a source, which has `stored` in the slice or null.
 MergedSource make_member(const SourceRecord& record, const MergedSource* stored,
                          const StreamInterval& slice) {
@@ -153,8 +159,7 @@ void settle_members(const SliceJob& job, std::span<const StreamSource> lines,
     if (record == nullptr) {
       continue;
     }
-    if (record->is_retired ||
-        (line != nullptr && !can_read_source(*record, line, &source, job.interval))) {
+    if (is_host_removed(*record, line, source, job.interval)) {
       require_unread_bytes(source);
     }
     // Events after a `to` also refute an edit that this merger does not know yet.
