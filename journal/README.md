@@ -17,7 +17,7 @@ The file of each bug links to the invariant that closes it.
 | Settings and sources | [settings-record](settings-record.md), [leap-vote](leap-vote.md), [ptp-lock-evidence](ptp-lock-evidence.md), [transmit-timestamp-invariant](transmit-timestamp-invariant.md) |
 | Restarts | [durable-ceiling](durable-ceiling.md), [ceiling-slots](ceiling-slots.md), [page-location](page-location.md), [unit-state-directory](unit-state-directory.md) |
 | The audit and the merge | [audit-positive-evidence](audit-positive-evidence.md), [merge-exit-code](merge-exit-code.md), [measured-clock-steps](measured-clock-steps.md) |
-| The bench | [store-checks](store-checks.md), [store-membership](store-membership.md), [scenario-scaling](scenario-scaling.md), [real-time-tests](real-time-tests.md) |
+| The bench | [store-checks](store-checks.md), [store-membership](store-membership.md), [scenario-scaling](scenario-scaling.md), [real-time-tests](real-time-tests.md), [weakened-tests](weakened-tests.md) |
 
 ## Redesigns in release 0.6.0
 

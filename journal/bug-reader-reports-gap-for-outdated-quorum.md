@@ -2,7 +2,7 @@
 
 **Status:** Fixed.
 
-**Found by:** `scripts/check-stream.sh --seed=1`, in one run of many.
+**Found by:** `scripts/check-stream.sh --seed=1`, in about one run of 30.
 
 **Symptom:** A merger was cut off from both holders of a slice, and recomputed it with a late event. The host had deleted the slice's other files, so that revision had no listing
 version. A reader saw it, and then reached only the other two mergers, which had not yet merged the event. It returned the slice with a gap, and two seconds later as complete. A reader

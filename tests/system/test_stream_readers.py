@@ -6,6 +6,8 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
+import pytest
+from open_bug import expect_open_bug
 from programs import Process, start_program, wait_until
 from test_stream_changes import SECOND_NS, DirectoryStream, daemon_host, stream
 from test_stream_deletion import find_slice_file, list_slice_files, merge_one_file
@@ -119,7 +121,8 @@ def test_reader_without_a_quorum_fails_at_its_end(stream: DirectoryStream) -> No
     assert "may lack late events" in result.stderr
 
 
-def test_merger_from_a_backup_gives_no_quorum(stream: DirectoryStream) -> None:
+@pytest.mark.parametrize("is_copy", [True, False])
+def test_merger_from_a_backup_gives_no_quorum(stream: DirectoryStream, is_copy: bool) -> None:
     path = merge_one_file(stream)
     follow = ("follow", "--merger=merger1", "--merger=absent", "--to", stream.start_ns + 1)
     wait_until(lambda: stream.run_command(*follow).returncode == 0, "the end of the refill")
@@ -132,11 +135,22 @@ def test_merger_from_a_backup_gives_no_quorum(stream: DirectoryStream) -> None:
     directory = stream.directory / "merger1"
     backup = directory.rename(stream.directory / "backup")
     shutil.copytree(backup, directory, ignore=shutil.ignore_patterns("*.manifest", "*.slice"))
+    if not is_copy:  # A snapshot of the block device keeps the inode.
+        (backup / ".checkpoint").replace(directory / ".checkpoint")
     status_path = stream.directory / "merger0/status"
     status = status_path.read_bytes()
     status_path.write_bytes(b"unreadable")
     stream.start_merger(1, takeover_timeout="1s")
     wait_until(lambda: list_slice_files(stream, "merger1", "manifest"), "the recomputed slice")
+    if not is_copy:
+        result = stream.run_follow("--accept-gaps", "--no-header", "--from", stream.start_ns)
+        row_count = result.stdout.count("\n")
+        expect_open_bug(
+            (result.returncode, row_count),
+            is_correct=row_count == 100 or result.returncode != 0,
+            has_symptom=row_count == 0,
+            journal_file="journal/bug-restored-merger-counts-for-quorum.md",
+        )
     with start_waiting_reader(stream, "--accept-gaps") as reader:
         status_path.write_bytes(status)
         assert count_rows(reader) == 100
