@@ -49,4 +49,4 @@ so theirs is no evidence.
 
 **Test:** `test_packets_after_an_unsampled_step_back_are_unknown` and
 `test_packets_from_an_unsampled_step_forward_are_unknown` in `tests/system/test_restamp_steps.py`, with
-`test_merge_finds_a_step_forward_in_a_long_pipe`. The expected failure there is `test_first_packet_from_an_unsampled_step_back_is_unknown`.
+`test_merge_finds_a_step_forward_in_a_long_pipe`.
