@@ -12,3 +12,6 @@
 - **Limits.** A disk that a script or another unit mounts leaves the same empty directory as a first installation, which must answer. Answers before that mount do not respect the disk's ceiling, and their history stays under the mount.
   [The unit](unit-state-directory.md) prevents all of that by requiring the mount.
 - **Tests.** `test_calibration_in_a_late_state_directory_is_loaded_and_not_replaced`, `test_late_state_directory_is_loaded_although_its_mount_point_has_a_calibration` and `test_daemon_does_not_resume_from_a_backup_of_its_own_save`.
+
+**A tester of the wait for `/etc/fstab`** found two faults. An unmounted entry above a mounted state disk ended all answers, and a mount point behind a symbolic link was not awaited.
+An entry now counts by either path, and only if no other file system has the directory. The package refuses an upgrade that would wait (`test_missing_mount.py`).

@@ -8,6 +8,6 @@
 
 **Cause:** Only a start without settings counted as a refill.
 
-**Fix:** So does a start with a checkpoint that is a copy. The merger counts for a quorum again once it has compared all slices with its peers'.
+**Fix:** So does a start whose checkpoint is a copy, or is absent, as after `cp -a DIR/*`. The merger counts for a quorum again once it has compared all slices with its peers'.
 
 **Test:** `test_merger_from_a_backup_gives_no_quorum`, whose case with the original inode is an expected failure. The two worlds: a merger restarts after a downtime in which its peer was also down, or it was rolled back over slices that both had stored. Its disk and the peer's silence are the same.

@@ -8,6 +8,7 @@
 #include "apps/curlewd/daemon_options.h"
 #include "daemon/vmclock_monitor.h"
 #include "platform/directory_lock.h"
+#include "platform/missing_mount.h"
 #include "platform/udp/udp_socket.h"
 
 namespace curlew {
@@ -29,6 +30,9 @@ Result<> check_directories(const DaemonConfig& config) {
   if (config.state_directory == kDefaultStateDirectory &&
       (::access(config.state_directory.c_str(), W_OK) == 0 || errno != EROFS)) {
     return {};
+  }
+  if (config.guards.requires_durable_ceiling) {
+    CURLEW_RETURN_IF_ERROR(check_mounted(config.state_directory));
   }
   return check_lockable_directory(config.state_directory, DirectoryLock::Kind::kState,
                                   config.guards.requires_durable_ceiling);

@@ -112,11 +112,6 @@ std::optional<SchedulerCheckpoint> read_checkpoint(const std::filesystem::path& 
   return reader.has_failed() ? std::nullopt : std::optional(std::move(checkpoint));
 }
 
-bool has_foreign_checkpoint(const std::filesystem::path& directory) {
-  std::error_code error;
-  return exists(directory / checkpoint_record::kFileName, error) && !read_checkpoint(directory);
-}
-
 Result<> write_checkpoint(const std::filesystem::path& directory,
                           const SchedulerCheckpoint& checkpoint) {
   Bytes fields;

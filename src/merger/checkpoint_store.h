@@ -11,8 +11,6 @@ namespace curlew {
 
 [[nodiscard]] std::optional<SchedulerCheckpoint> read_checkpoint(
     const std::filesystem::path& directory);
-/// Returns whether it exists and cannot be trusted.
-[[nodiscard]] bool has_foreign_checkpoint(const std::filesystem::path& directory);
 /// Replaces it durably.
 [[nodiscard]] Result<> write_checkpoint(const std::filesystem::path& directory,
                                         const SchedulerCheckpoint& checkpoint);

@@ -124,7 +124,9 @@ Result<FoundStream> find_stream(const MergerOptions& options, const SliceStore& 
         std::min(settings.first_slice, settings.grid.get_slice_index(*options.from_ns));
   }
   found.has_first_slice = settings.first_slice != kStreamLimit;
-  found.start.is_restored = has_foreign_checkpoint(store.get_directory());
+  // Settings of version 1 have no merger count, and their mergers wrote no checkpoint.
+  found.start.is_restored = found.start.stored && found.start.stored->merger_count != 0 &&
+                            !read_checkpoint(store.get_directory());
   found.start.current_slice = settings.grid.get_slice_index(now_ns);
   for (std::size_t index = 0; index < statuses.size(); ++index) {
     if (statuses[index] || !peers.has_run(index)) {

@@ -121,8 +121,8 @@ def test_reader_without_a_quorum_fails_at_its_end(stream: DirectoryStream) -> No
     assert "may lack late events" in result.stderr
 
 
-@pytest.mark.parametrize("is_copy", [True, False])
-def test_merger_from_a_backup_gives_no_quorum(stream: DirectoryStream, is_copy: bool) -> None:
+@pytest.mark.parametrize("checkpoint", ["copy", "absent", "original"])
+def test_merger_from_a_backup_gives_no_quorum(stream: DirectoryStream, checkpoint: str) -> None:
     path = merge_one_file(stream)
     follow = ("follow", "--merger=merger1", "--merger=absent", "--to", stream.start_ns + 1)
     wait_until(lambda: stream.run_command(*follow).returncode == 0, "the end of the refill")
@@ -135,14 +135,16 @@ def test_merger_from_a_backup_gives_no_quorum(stream: DirectoryStream, is_copy: 
     directory = stream.directory / "merger1"
     backup = directory.rename(stream.directory / "backup")
     shutil.copytree(backup, directory, ignore=shutil.ignore_patterns("*.manifest", "*.slice"))
-    if not is_copy:  # A snapshot of the block device keeps the inode.
+    if checkpoint == "absent":
+        (directory / ".checkpoint").unlink()
+    elif checkpoint == "original":  # A snapshot of the block device keeps the inode.
         (backup / ".checkpoint").replace(directory / ".checkpoint")
     status_path = stream.directory / "merger0/status"
     status = status_path.read_bytes()
     status_path.write_bytes(b"unreadable")
     stream.start_merger(1, takeover_timeout="1s")
     wait_until(lambda: list_slice_files(stream, "merger1", "manifest"), "the recomputed slice")
-    if not is_copy:
+    if checkpoint == "original":
         result = stream.run_follow("--accept-gaps", "--no-header", "--from", stream.start_ns)
         row_count = result.stdout.count("\n")
         expect_open_bug(

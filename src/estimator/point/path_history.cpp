@@ -19,27 +19,14 @@ Duration to_delay(double delay_us) {
 
 }  // namespace
 
-bool PathHistory::Direction::detect_step(double time_s, double delay_us, double drift_us,
-                                         double min_spacing_s) {
-  pending_min_us = select_min(pending_min_us, delay_us);
-  pending_drift_us += drift_us;
-  if (std::abs(time_s - detector_time_s) < min_spacing_s) {
-    return false;
-  }
-  detector_time_s = time_s;
-  return step_detector.add_delay(std::exchange(pending_min_us, kInfinity),
-                                 std::exchange(pending_drift_us, 0));
-}
-
-void PathHistory::add_sample(const Sample& sample, double slope_error_ppm,
-                             double min_step_spacing_s) {
+void PathHistory::add_sample(const Sample& sample, double slope_error_ppm) {
   const double drift_us = slope_error_ppm * select_max(0.0, sample.time_s - last_time_s_);
   block_.last_time_s = last_time_s_ = sample.time_s;
   for (const std::size_t index : kDirections) {
     const double delay_us = sample.delays_us[index];
     Direction& direction = directions_[index];
     DelayStatistics& statistics = block_.directions[index];
-    if (direction.detect_step(sample.time_s, delay_us, drift_us, min_step_spacing_s)) {
+    if (direction.step_detector.add_delay(delay_us, drift_us)) {
       statistics = {.has_stepped = true, .step_interval_s = sample.time_s - direction.step_time_s};
       direction.step_time_s = sample.time_s;
       direction.group = {};
@@ -76,7 +63,6 @@ void PathHistory::shift_delays(double advance_us) {
     statistics.min_us += shift_us;
     statistics.median_sum_us += statistics.group_count * shift_us;
     directions_[index].previous_us += shift_us;
-    directions_[index].pending_min_us += shift_us;
     directions_[index].step_detector.shift_delays(shift_us);
   }
 }

@@ -55,9 +55,8 @@ class PathHistory {
     last_time_s_ = time_s;
   }
 
-  /// `sample` is measured with a clock whose slope is wrong by at most `slope_error_ppm`. The step
-  /// detectors get the lowest delay of each `min_step_spacing_s`.
-  void add_sample(const Sample& sample, double slope_error_ppm, double min_step_spacing_s = 0);
+  /// `sample` is measured with a clock whose slope is wrong by at most `slope_error_ppm`.
+  void add_sample(const Sample& sample, double slope_error_ppm);
 
   /// Applies an advance of the clock to the open block.
   void shift_delays(double advance_us);
@@ -78,15 +77,7 @@ class PathHistory {
 
  private:
   struct Direction {
-    /// Returns whether `step_detector` reports a step at this delay.
-    [[nodiscard]] bool detect_step(double time_s, double delay_us, double drift_us,
-                                   double min_spacing_s);
-
     StepDetector step_detector;
-    /// Of the delays that it has not been given since `detector_time_s`.
-    double pending_min_us = kInfinity;
-    double pending_drift_us = 0;
-    double detector_time_s = -kInfinity;
     double previous_us = 0;
     double step_time_s = -kInfinity;
     LowestValues group;

@@ -15,10 +15,6 @@ constexpr double kShortBlockShare = 0.6;
 /// Requests to one server within this time are one poll.
 constexpr double kMaxPairDurationS = 0.1;
 
-/// At faster polls, a queue lasts for enough exchanges to look like a step. Each step widens a
-/// carried interval until its next proof, so for that a later detection is the smaller cost.
-constexpr double kCarriedStepSpacingS = 0.9;
-
 /// Without a calibration, the rate can be wrong by many ppm for about this time.
 constexpr double kRateSettlingS = 40;
 /// The first fit after a pause is the least reliable, so the pause counts as at most this time.
@@ -34,7 +30,6 @@ constexpr double kMinMinorityErrorUs = 50;
 PointEstimator::PointEstimator(const EstimatorSettings& settings, const Parameters& parameters)
     : parameters_(&parameters),
       votes_(settings),
-      has_carried_interval_(settings.route_floors.mode == RouteFloorsMode::kCarried),
       server_errors_(parameters, settings.server_count),
       min_delays_(settings.server_count),
       rate_error_(settings.envelope.max_nominal_error),
@@ -78,8 +73,7 @@ void PointEstimator::track_exchange(const Exchange& exchange) {
   const Sample sample = origin_->make_sample(exchange, clock_.get_trajectory());
   if (is_plausible(sample, range_, range_time_s_, max_slope_ppm_ - min_slope_ppm_)) {
     block_end_s_ = std::max(block_end_s_, time_s);
-    histories_[index].add_sample(sample, 1e-3 * rate_error_.ppb,
-                                 has_carried_interval_ ? kCarriedStepSpacingS : 0);
+    histories_[index].add_sample(sample, 1e-3 * rate_error_.ppb);
   } else {
     excluded_histories_[index].add_sample(sample, 1e-3 * rate_error_.ppb);
   }

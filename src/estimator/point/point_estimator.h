@@ -118,7 +118,6 @@ class PointEstimator {
 
   const Parameters* parameters_;
   VoteMap votes_;
-  bool has_carried_interval_;
   ClockListener* listener_ = nullptr;
   ServerErrors server_errors_;
   std::vector<MinDelays> min_delays_;

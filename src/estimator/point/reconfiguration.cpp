@@ -10,7 +10,6 @@ void PointEstimator::reconfigure(const EstimatorSettings& settings,
                                  const StateIndexes& state_indexes) {
   const std::size_t server_count = settings.server_count;
   votes_ = VoteMap(settings);
-  has_carried_interval_ = settings.route_floors.mode == RouteFloorsMode::kCarried;
   server_errors_.select_servers(state_indexes);
   min_delays_ = select_states(min_delays_, state_indexes, server_count);
   excluded_histories_ = select_states(excluded_histories_, state_indexes, server_count);
