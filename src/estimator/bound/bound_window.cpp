@@ -82,7 +82,10 @@ bool BoundWindow::close_round(VoteRound round) {
     return true;
   }
   compacted_round_count_ = log_.rounds.size();
-  return move_window(log_.get_window_start(), kAnyWidthNs);
+  // The spacing of a full window can leave a young one too few rounds for its drift limits.
+  const bool is_young =
+      bound_.get_counter() - log_.start < compute_window_length(settings_.envelope, {}) / 2;
+  return move_window(log_.get_window_start(), is_young ? 0 : kAnyWidthNs);
 }
 
 bool BoundWindow::limit_length(const WindowLengths& lengths) {
@@ -137,13 +140,10 @@ bool BoundWindow::move_window(CounterTime min_start, double max_width_ns) {
 ExchangeLog BoundWindow::compact_log(CounterTime min_start,
                                      const std::optional<DriftInterval>& drift) const {
   const Duration min_length = compute_window_length(settings_.envelope, {});
-  // The spacing of a full window would leave a young one too few rounds for its drift limits.
-  const Duration length =
-      drift ? min_length : std::min(min_length, 2 * (bound_.get_counter() - log_.start));
   return make_compact_log(
       log_, {.min_start = min_start,
              .spacing = round_to_duration((drift ? kSavedSpacingShare : kSpacingShare) *
-                                          to_nanoseconds(length)),
+                                          to_nanoseconds(min_length)),
              .max_span = std::max(min_length, kMaxLearningTime),
              .drift = drift});
 }
