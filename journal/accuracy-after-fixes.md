@@ -2,7 +2,7 @@
 
 Earlier fixes of the estimator had cost accuracy unnoticed, so these were measured twice. *Before* is a98fe238, which has the fixes for liars, settings and hidden drift.
 *After* adds those for [waiting replies](bug-waiting-replies-hide-steps.md), [the window](bug-liars-move-window.md), [the quiet bound](bug-quiet-bound-follows-visible-ramps.md) and [fast polls](bug-fast-polls-end-carried-answers.md).
-The last of those was [then undone](bug-fast-polls-end-carried-answers.md), which changes only `route_floors = true`; [Accuracy](../docs/accuracy.md) has those storms again. It is c0d8298d, so it also has the first version of the [pacing of updates](bug-recent-timestamp-too-old.md). These last fixes were not measured one by one, except as their own entries say.
+The last of those was [then undone](bug-fast-polls-end-carried-answers.md), which changes only `route_floors = true`; [Accuracy](../docs/accuracy.md) has those storms again. So was [a change of the first compaction](bug-liars-widen-short-run.md). It is c0d8298d, so it also has the first version of the [pacing of updates](bug-recent-timestamp-too-old.md). These last fixes were not measured one by one, except as their own entries say.
 
 ## The storms
 

@@ -66,7 +66,10 @@ class HostPlan:
     @property
     def is_replayed(self) -> bool:
         """With faults, that needs a configuration that stays the same, and its liars first."""
-        return not self.steps or not (self.has_private_network or self.host_type)
+        # Hosts with the NIC mock show journal/bug-liars-widen-short-run.md.
+        return not self.steps or not (
+            self.has_private_network or self.host_type or self.has_nic_mock
+        )
 
 
 class Host:

@@ -82,10 +82,7 @@ bool BoundWindow::close_round(VoteRound round) {
     return true;
   }
   compacted_round_count_ = log_.rounds.size();
-  // The spacing of a full window can leave a young one too few rounds for its drift limits.
-  const bool is_young =
-      bound_.get_counter() - log_.start < compute_window_length(settings_.envelope, {}) / 2;
-  return move_window(log_.get_window_start(), is_young ? 0 : kAnyWidthNs);
+  return move_window(log_.get_window_start(), kAnyWidthNs);
 }
 
 bool BoundWindow::limit_length(const WindowLengths& lengths) {

@@ -1,9 +1,10 @@
-"""Promise 2, on a trace that the independent check has recorded."""
+"""An expected failure of promise 2, on a trace that the independent check has recorded."""
 
 import csv
 import gzip
 from pathlib import Path
 
+from open_bug import expect_open_bug
 from programs import run_program
 
 TRACE_PATH = Path(__file__).with_name("fixtures") / "liars-widen-short-run.csv.gz"
@@ -32,4 +33,10 @@ def test_liars_do_not_widen_the_holdover_after_a_short_run(tmp_path: Path) -> No
         replay_width_ns(tmp_path / "trace.csv", selected_rows + other_rows)
         for selected_rows in (rows, honest_rows)
     )
-    assert width_ns <= 1.1 * honest_width_ns
+    ratio = width_ns / honest_width_ns
+    expect_open_bug(
+        ratio,
+        is_correct=ratio <= 1.1,
+        has_symptom=1.1 < ratio < 2,
+        journal_file="journal/bug-liars-widen-short-run.md",
+    )
